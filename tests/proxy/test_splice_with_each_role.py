@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from contextlib import AsyncExitStack
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
 
 import aiohttp
 import pytest
@@ -19,6 +20,16 @@ MEETINGS = "rooms", "aspen", "meetings"
 ROLES = "audio", "operate", "archive", "staff", "owner"
 
 
+@asynccontextmanager
+async def pair_with_a_secret() -> AsyncIterator[tuple[Pair, Client, aiohttp.ClientSession]]:
+    """Yields the gateways, the owner's client, and a session. No meeting is open."""
+    async with asyncio.timeout(120), AsyncExitStack() as stack:
+        await (gateways := Pair(stack)).start()
+        urls, outer = ",".join(place.url for place in gateways.places), free_access(SECRET)
+        async with proxy({"aspen": urls}, outer, lab_opens_at=None), aiohttp.ClientSession(outer.url) as session:
+            yield gateways, PatientClient(outer.url, SECRET), session
+
+
 async def open_a_meeting(owner: Client) -> None:
     await owner.request("POST", *MEETINGS, body={"title": "Board", "retention_days": 1})
 
@@ -27,13 +38,9 @@ async def open_a_meeting(owner: Client) -> None:
 @pytest.mark.parametrize("comes_after_the_close", [False, True])
 def test_each_role_gets_the_frames_around_a_takeover_in_the_next_meeting(comes_after_the_close: bool) -> None:
     async def story() -> None:
-        async with asyncio.timeout(120), AsyncExitStack() as stack:
-            await (gateways := Pair(stack)).start()
-            room, outer = gateways.room, free_access(SECRET)
-            urls = ",".join(place.url for place in gateways.places)
-            await stack.enter_async_context(proxy({"aspen": urls}, outer, lab_opens_at=None))
-            session = await stack.enter_async_context(aiohttp.ClientSession(outer.url))
-            await open_a_meeting(owner := PatientClient(outer.url, SECRET))
+        async with pair_with_a_secret() as (gateways, owner, session):
+            room = gateways.room
+            await open_a_meeting(owner)
             if comes_after_the_close:
                 await owner.request("POST", *MEETINGS, "latest", "close")
             sockets = {}
@@ -68,13 +75,9 @@ def test_each_role_gets_the_frames_around_a_takeover_in_the_next_meeting(comes_a
 @pytest.mark.slow
 def test_a_listener_that_comes_in_the_next_meeting_gets_nothing_of_the_last_across_a_takeover() -> None:
     async def story() -> None:
-        async with asyncio.timeout(120), AsyncExitStack() as stack:
-            await (gateways := Pair(stack)).start()
-            room, outer = gateways.room, free_access(SECRET)
-            urls = ",".join(place.url for place in gateways.places)
-            await stack.enter_async_context(proxy({"aspen": urls}, outer, lab_opens_at=None))
-            session = await stack.enter_async_context(aiohttp.ClientSession(outer.url))
-            token, owner = tokens.issue(SECRET, "desk", "audio", "aspen", 600), PatientClient(outer.url, SECRET)
+        async with pair_with_a_secret() as (gateways, owner, session):
+            room = gateways.room
+            token = tokens.issue(SECRET, "desk", "audio", "aspen", 600)
             for talker in 1, 2:
                 await open_a_meeting(owner)
                 room.now = time.time()
