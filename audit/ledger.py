@@ -8,6 +8,7 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
+from audit.doubts import FRAME_DUE_S, SAVED_DUE_S
 from audit.privacy import Orders
 from audit.record import Breach, Frame, Reading, Record
 from audit.truth import RATE_HZ
@@ -27,10 +28,13 @@ def check_ledger(record: Record, orders: Orders, excused: Mapping[str, Frame]) -
     for frame in record.live[0].frames:
         yield from _labels(frame)
     for reading in record.live:
+        is_steady = reading is record.live[0]
         yield from _order(reading, set())
         yield from _saved(reading, record, erasable)
-        yield from _notices_in_order(reading, may_lack | withheld)
-        yield from _nothing_missed(reading, record, may_lack | withheld)
+        yield from _notices_in_order(reading, may_lack, withheld, orders.doubted_from)
+        yield from _nothing_missed(
+            reading, record, may_lack | (_withheld_live(record, orders) if is_steady else withheld)
+        )
         yield from _gaps(reading, record, orders, excused.keys())
         yield from _links(reading, record)
     yield from _order(record.archive, may_lack | _unheard(record, orders))
@@ -39,6 +43,13 @@ def check_ledger(record: Record, orders: Orders, excused: Mapping[str, Frame]) -
     yield from _one_group_a_node(record)
     yield from _own_group(record)
     yield from _one_content(record, may_lack)
+
+
+def _withheld_live(record: Record, orders: Orders) -> set[str]:
+    """Returns the frames which, or whose `saved`, a doubt may have kept from the client that was always there."""
+    got = set(map(str, record.live[0].frames))
+    due_within_s = ((frame, SAVED_DUE_S if str(frame) in got else FRAME_DUE_S) for frame in record.archive.frames)
+    return {str(frame) for frame, within_s in due_within_s if orders.may_withhold(frame, within_s)}
 
 
 def _unheard(record: Record, orders: Orders) -> set[str]:
@@ -103,8 +114,10 @@ def _order(reading: Reading, may_lack: set[str]) -> Iterator[Breach]:
             yield Breach("labels_epoch_down", f"{reading.name} got groups {later['epoch']} after {earlier['epoch']}")
 
 
-def _notices_in_order(reading: Reading, may_lack: set[str]) -> Iterator[Breach]:
-    """A `saved` may be repeated, but none may be passed over, unless its frame was erased or destroyed."""
+def _notices_in_order(
+    reading: Reading, may_lack: set[str], withheld: set[str], doubted_from: float
+) -> Iterator[Breach]:
+    """A `saved` may be repeated, but none may be passed over, unless its frame was erased, destroyed or in doubt."""
     next_seq: dict[str, int] = {}
     joined = {stream: frames[0].seq for stream, frames in reading.streams().items() if not reading.from_start}
     for saved in reading.of("saved"):
@@ -115,6 +128,8 @@ def _notices_in_order(reading: Reading, may_lack: set[str]) -> Iterator[Breach]:
                 "resume_repeat", f"{reading.name} said that it had `saved` of {stream}:{seq}, and got it again"
             )
         passed_over = {it for it in range(max(due, joined.get(stream, 0)), seq) if f"{stream}:{it}" not in may_lack}
+        if passed_over and saved["received_at"] > doubted_from:
+            passed_over = {skipped for skipped in passed_over if f"{stream}:{skipped}" not in withheld}
         if passed_over and not reading.skipped(stream) >= passed_over:
             yield Breach("saved_out_of_order", f"{reading.name} was told of {stream}:{seq} before {due}")
         next_seq[stream] = max(due, seq + 1)

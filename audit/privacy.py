@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from audit.doubts import ROOM_TRACK, standing_doubts
+from audit.doubts import ROOM_TRACK, standing_doubts, was_overdue
 from audit.record import Breach, Frame, Json, Reading, Record
 
 _STAMP_S = 0.010  # how wrong `captured_at` may be
@@ -40,6 +40,8 @@ class Orders:
         self.erased: dict[str, float] = {}  # stream: when the meeting first showed it as due to go
         self.moments: dict[tuple[float, float], float] = {}  # each that the meeting lists as erased, and since when
         self.doubts = standing_doubts(record.minutes)
+        erasures = (order for order in self.given if order["type"] == "erase")
+        self.doubted_from: float = min((order["sent_at"] for order in erasures), default=math.inf)
         self._erased_until = -math.inf
         self._erasures_at: list[float] = []
         for order in self.given:
@@ -77,10 +79,15 @@ class Orders:
         )
         return is_theirs or is_listed or any(_touches(frame, m.ordered_at, m.lifted_at) for m in self.mutes)
 
-    def may_withhold(self, frame: Frame) -> bool:
-        """Returns whether a client may be without this frame. A doubt may take only what an erasure could have."""
+    def may_withhold(self, frame: Frame, due_within_s: float = math.inf) -> bool:
+        """Returns whether a client may be without this frame.
+
+        A doubt may take only what an erasure could have, and what was not due before that was ordered.
+        """
         if self.may_erase(frame):
             return True
+        if was_overdue(frame.emitted_at, self.doubted_from, self._faults, due_within_s):
+            return False
         return self.is_in_doubt(frame) and any(_touches(frame, *span) for span in self._suspect)
 
     def is_in_doubt(self, frame: Frame) -> bool:

@@ -6,6 +6,7 @@ from itertools import combinations, pairwise
 
 import numpy as np
 
+from audit.doubts import FRAME_DUE_S
 from audit.record import Breach, Json
 from audit.strict.events import FRAME_S, SEAM_S, by_stream, ends_at, families, name, of, track_of
 from audit.strict.evidence import Evidence
@@ -39,8 +40,9 @@ def _check_hole(
 ) -> Iterator[Breach]:
     start, stop = ends_at(before), after["captured_at"]
     moments = [at for at in np.arange(start, stop - SEAM_S, FRAME_S) if not room.minutes.may_lack(at, at + FRAME_S)]
-    for stream in (before["stream"], after["stream"]) if reader != "archive" else ():
-        moments = [at for at in moments if not room.minutes.is_in_doubt(stream, at, at + FRAME_S)]
+    if reader != "archive":
+        withheld_at = _withheld_at(room, room.family[after["stream"]])
+        moments = [at for at in moments if abs(withheld_at - at).min() > SEAM_S]
     had = [at for at in moments if room.faults.witnesses(at, was_live=reader == "archive" and room.was_live(at))]
     said = f"{reader} lacks {stop - start:.2f} s from {room.when(start)}, between {name(before)} and {name(after)}"
     said += f"; living nodes had {len(had) * FRAME_S:.2f} s of it ({room.faults.around(start, stop)})"
@@ -53,3 +55,11 @@ def _check_hole(
         unfilled = (before | {"captured_at": at} for at in had if abs(filled_at - at).min() > SEAM_S)
         if (spoken_s := FRAME_S * sum(voices.is_speaking(talker, it) for it in unfilled)) > _SPOKEN_S:
             yield Breach("plain_gap", f"{said}, and the talker spoke for {spoken_s:.2f} s")
+
+
+def _withheld_at(room: Evidence, streams: frozenset[str]) -> np.ndarray:
+    """Returns when the archive's frames of those streams begin, of those that a doubt may have kept from a client."""
+    theirs = (frame for frame in room.archive if frame["stream"] in streams)
+    return np.array(
+        [frame["captured_at"] for frame in theirs if room.minutes.is_in_doubt(frame, FRAME_DUE_S)] or [math.inf]
+    )

@@ -3,7 +3,7 @@
 import math
 from typing import NamedTuple
 
-from audit.doubts import standing_doubts
+from audit.doubts import standing_doubts, was_overdue
 from audit.record import Json
 from audit.strict.events import SEAM_S, ends_at, of, track_of
 from audit.strict.faults import FETCH_S, Faults
@@ -23,6 +23,9 @@ class Minutes:
         self.mutes: list[Mute] = []
         self.erasures = of(lines, "erase")
         self.doubts = standing_doubts(lines)
+        self._faults = faults
+        self._taken = [order for order in self.erasures if order["status"] != 404]
+        self.doubted_from = min((order["sent_at"] for order in self._taken), default=math.inf)
         self._moments = {(start, stop) for line in lines for start, stop in line["answer"].get("erased") or ()}
         self._erased_until: dict[str, float] = {}  # by track
         for index, order in enumerate(lines):
@@ -38,13 +41,18 @@ class Minutes:
         """Whether an erasure, a mute or the waking from one touches this span."""
         return self._touches(start, stop, [(it.order["sent_at"], it.awake_at + _WAKING_S) for it in self.mutes])
 
-    def may_withhold(self, frame: Json) -> bool:
+    def may_withhold(self, frame: Json, due_within_s: float = math.inf) -> bool:
         """Returns whether a client may be without this frame. Only `may_erase` excuses the archive."""
-        return self.may_erase(frame) or self.is_in_doubt(frame["stream"], frame["captured_at"], ends_at(frame))
+        return self.may_erase(frame) or self.is_in_doubt(frame, due_within_s)
 
-    def is_in_doubt(self, stream: str, start: float, stop: float) -> bool:
-        """Returns whether a standing doubt about an erased talker's voice has that span of the stream."""
-        return any(doubt.is_of_a_voice and doubt.withholds(stream, start, stop, SEAM_S) for doubt in self.doubts)
+    def is_in_doubt(self, frame: Json, due_within_s: float = math.inf) -> bool:
+        """Returns whether a standing doubt about an erased voice has this frame, and came before that was due."""
+        if not any(frame["captured_at"] < order["received_at"] + _MARGIN_S for order in self._taken):
+            return False
+        span = frame["stream"], frame["captured_at"], ends_at(frame)
+        if not any(doubt.is_of_a_voice and doubt.withholds(*span, SEAM_S) for doubt in self.doubts):
+            return False
+        return not was_overdue(frame["emitted_at"], self.doubted_from, self._faults.struck, due_within_s)
 
     def may_erase(self, frame: Json) -> bool:
         if frame["captured_at"] < self._erased_until.get(track_of(frame["stream"]), -math.inf) + _MARGIN_S:

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
+from audit.doubts import FRAME_DUE_S, SAVED_DUE_S
 from audit.record import Breach, Json
 from audit.strict.events import SEAM_S, by_stream, ends_at, follows, key, name, of
 from audit.strict.evidence import Evidence
@@ -50,7 +51,7 @@ def _check_gap(room: Evidence, reader: str, gap: Json, due: int, connected_at: f
 def check_resuming(room: Evidence) -> Iterator[Breach]:
     """A reader may lack the frames that a successor repeats."""
     repeated_from = {earlier: link.get("from_seq") for (_, earlier), link in room.takeovers.items()}
-    served = (frame for frame in room.archive if not room.minutes.may_withhold(frame))
+    served = (frame for frame in room.archive if not room.minutes.may_erase(frame))
     archived = [frame for frame in served if repeated_from.get(frame["stream"]) != 0]
     for reader, events in room.readers.items():
         if reader in ("latecomer", "recorder"):
@@ -58,6 +59,9 @@ def check_resuming(room: Evidence) -> Iterator[Breach]:
         got, saved = ({key(it) for it in of(events, kind)} for kind in ("frame", "saved"))
         lacks = defaultdict(list)
         for frame in archived:
+            due_within_s = SAVED_DUE_S if key(frame) in got else FRAME_DUE_S
+            if room.minutes.is_in_doubt(frame, due_within_s if events is room.steady else math.inf):
+                continue
             if key(frame) not in got and frame["seq"] < (repeated_from.get(frame["stream"]) or math.inf):
                 lacks["frames", frame["stream"]].append(frame["seq"])
             elif key(frame) in got and key(frame) not in saved:

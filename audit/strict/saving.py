@@ -57,8 +57,11 @@ def _may_be_erased(room: Evidence, frame: Key) -> bool:
     return frame in room.live and room.minutes.may_erase(room.live[frame])
 
 
-def _may_be_withheld(room: Evidence, frame: Key) -> bool:
-    return frame in room.live and room.minutes.may_withhold(room.live[frame])
+def _may_be_passed_over(room: Evidence, frame: Key, at: float) -> bool:
+    """Returns whether a `saved` that comes at that time may follow none of this frame."""
+    if frame in room.live and frame in room.kept and at > room.minutes.doubted_from:
+        return room.minutes.may_withhold(room.live[frame])
+    return _may_be_erased(room, frame)
 
 
 def check_saved_order(room: Evidence) -> Iterator[Breach]:
@@ -73,7 +76,7 @@ def check_saved_order(room: Evidence) -> Iterator[Breach]:
                 before = (seq for seq in range(due.get(stream, 0), event["seq"]) if seq not in skipped[stream])
                 told = range(event["seq"] - event.get("skips", 0), event["seq"])
                 untold = (seq for seq in before if seq not in told or (stream, seq) in room.kept)
-                if passed := sum(not _may_be_withheld(room, (stream, seq)) for seq in untold):
+                if passed := sum(not _may_be_passed_over(room, (stream, seq), event["received_at"]) for seq in untold):
                     yield Breach("saved_order", f"{reader} got `saved` of {name(event)}, but not of {passed} before it")
                 due[stream] = max(due.get(stream, 0), event["seq"] + 1)
 
@@ -93,7 +96,7 @@ def check_all_is_saved(room: Evidence) -> Iterator[Breach]:
         yield Breach("live_not_archived", f"{which}; no stream has the moments of {nowhere} ({faults})")
     told = {key(it) for it in room.told("saved")}
     untold = (it for it in owed if key(it) in room.kept and key(it) not in told)
-    for spell in spells((frame for frame in untold if not room.minutes.may_withhold(frame)), follows):
+    for spell in spells((frame for frame in untold if not room.minutes.may_withhold(frame, SAVED_S)), follows):
         yield Breach("saved_never_said", f"the archive has {len(spell)} from {name(spell[0])}")
 
 

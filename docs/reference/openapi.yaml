@@ -558,5 +558,5 @@ components:
         erasing: { type: boolean }
         unswept_servers: { type: integer, description: "Only in the answer to an erasure: the archive servers that were silent." }
         doubt: { type: [string, "null"] }
-        doubt_details: { type: object, description: "By the same ids: each doubt's `start`, `stop`, `reason` and `talkers`.", additionalProperties: { type: object } }
+        doubt_details: { type: object, description: "By the same ids: each doubt's `start`, `stop`, `reason`, `talkers`, `streams` and `room_track`.", additionalProperties: { type: object } }
         doubts: { type: object, description: Each doubt about a span or a stream by its id., additionalProperties: { type: string } }

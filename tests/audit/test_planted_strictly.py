@@ -1,7 +1,7 @@
 """The strict judge passes an honest record, and names each kind of breach that is planted in it."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from copy import deepcopy
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from audit.full_room import check_figures
 from audit.record import Json
 from audit.strict.events import FRAME_S, of
 from audit.strict.evidence import Evidence, take_audio
+from audit.strict.joins import check_joins
 from audit.strict.verdict import judge
 
 Plant = Callable[[Evidence], object]
@@ -103,11 +104,14 @@ def order(kind: str, status: int) -> Plant:
     return lambda room: room.chair.append(line)
 
 
-def doubt(listed_at: float) -> Plant:
-    """It stands, and has the frame that most plants spoil."""
-    words = "sound from then may have an erased talker's voice (in 1-b)"
-    answer = {"doubts": {"d": words}, "doubt_details": {"d": {"start": AT, "stop": AT + FRAME_S}}}
-    return lambda room: room.chair.append({"type": "meeting", "received_at": listed_at, "answer": answer})
+def doubt(listed_at: float, start: float = AT, streams: Sequence[str] = ("1-a", "1-b")) -> Plant:
+    """It stands, and has the frame that most plants spoil. A talker with no frames has just been erased."""
+    words = "sound from then may have an erased talker's voice (in 3-a and 9 more)"
+    details = {"start": start, "stop": start + FRAME_S, "streams": streams, "room_track": False}
+    answer = {"doubts": {"d": words}, "doubt_details": {"d": details}}
+    erasure = {"type": "erase", "sent_at": listed_at - 0.1, "status": 200, "streams": ["3-a"], "answer": {}}
+    lines = erasure, {"type": "meeting", "answer": answer}
+    return lambda room: room.chair.extend(line | {"received_at": listed_at} for line in lines)
 
 
 def begin_early(room: Evidence) -> None:
@@ -210,15 +214,37 @@ def test_a_refusal_is_needless_unless_that_order_lacks_a_holder(
     [
         ([doubt(AT + 9)], set()),
         ([], {"resume_lacks"}),
+        ([doubt(AT + 9, streams=[f"{number}-a" for number in range(3, 13)])], {"resume_lacks"}),
         ([doubt(AT + 9), drop("archive")], {"saved_lost", "live_not_archived"}),
     ],
-    ids=["in doubt", "with no doubt", "destroyed"],
+    ids=["in doubt", "with no doubt", "in a doubt of many others", "destroyed"],
 )
 def test_a_doubt_excuses_a_client_and_not_the_archive(plants: list[Plant], found: set[str]) -> None:
     withhold = change("hopper", type="gap", first=SEQ, last=SEQ, why="deleted")
     both(withhold, drop("hopper", "saved"), *plants)(room := honest_room())
     room.readers["hopper"].insert(0, {"type": "connected", "received_at": AT + 10})
     assert judge(room).keys() == found
+
+
+@pytest.mark.parametrize(
+    ("erased_at", "found"),
+    [(AT + 0.5, set()), (AT + 9, {"saved_order"}), (AT + 31, {"saved_order", "saved_never_said", "resume_lacks"})],
+    ids=["before it was told", "after it was passed over", "when it was overdue"],
+)
+def test_a_doubt_excuses_a_missing_saved_only_from_its_erasure_on(erased_at: float, found: set[str]) -> None:
+    both(drop(kind="saved"), doubt(erased_at))(room := honest_room())
+    assert judge(room).keys() == found
+
+
+@pytest.mark.parametrize(
+    ("is_archived", "erased_after_s", "is_named"),
+    [(True, 1, False), (False, 1, True), (True, 11, True)],
+    ids=["withheld", "never made", "overdue"],
+)
+def test_a_doubt_excuses_a_hole_at_a_join_only_if_it_withheld_that_frame(is_archived, erased_after_s, is_named) -> None:
+    room, at = honest_room(), TAKEN_OVER * FRAME_S
+    both(drop("steady" if is_archived else "", seqs=range(1)), doubt(at + erased_after_s, start=at))(room)
+    assert any("steady lacks" in breach.detail for breach in check_joins(room)) == is_named
 
 
 def test_every_kind_of_breach_is_planted() -> None:

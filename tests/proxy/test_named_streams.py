@@ -106,6 +106,8 @@ def test_a_doubt_says_whose_stream_it_is_about(tmp_path):
         await venue.erase(meeting, "1", "701")
         (doubt,) = venue.api.describe(venue.view(meeting))["doubts"].values()
         assert venue.names(meeting)["702"] in doubt
+        (details,) = venue.api.describe(venue.view(meeting))["doubt_details"].values()
+        assert [stream.partition("-")[0] for stream in details.streams] == ["702"] and not details.room_track
 
     venue.play(story)
 
