@@ -43,3 +43,15 @@ It asks faster while answers are missing. A node of 0.5.0 answers too, since it 
 - Inheriting the leave to use the archive is not enough. An unheard twin that lost one frame then stood still for 4.2 s, since it began anew the wait for a standby to relieve it. It now counts from its own unanswered questions, and stands still for about 1 s, as a lone leader does.
 - An answer alone proves too little. When a fault of both radios ends, the twin may be answered a moment before the leader is. So the leader must still be cut off 0.1 s later.
 - To begin the count anew after each sleep would let a standby that keeps freezing never replace a dead leader. It leaves the sleep out instead.
+
+## What it cost
+
+The stories of `benchmarks/twins.py` were played with a twin, on seeds 1 to 4, before and after. A power cut, a SIGTERM, a freeze, a cut of the radio either way and three splits made 3 frames late before, and none after. Each had as many takeovers as before.
+
+By its rules, a real failure is now met later in three cases:
+
+- A twin that has just stalled for 30 to 250 ms waits four times that, up to 375 ms. That fades within some seconds.
+- A leader that has lost its cable, while no proxy answers within 0.15 s, is replaced the slow way.
+- A standby that was frozen adds that time to its wait of 1.2 s.
+
+Needless takeovers in a whole venue on busy hosts (SD5) were not measured again. The first stall of a leader whose twin has had none still moves the room.

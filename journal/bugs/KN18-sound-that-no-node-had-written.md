@@ -38,6 +38,8 @@ A stubbed room shows it. Its radio is jammed to 150 kbps from 3 s before a close
 
 **Which promise it breaks.** Not P5, since such frames were never `saved`. Not P23 or P41, which speak of living nodes. It does break P118, that all that was said before a close is saved, and the known issue had named only a gateway that does not run.
 
-**Not tried.** Nodes could write all that is unfetched when they obey a stop. Every mute would then cost every node a write, and a cut during the meeting would lose as much as now.
+**Fix.** On a congested channel nodes now write once the gateway is 3 s behind. Such a cut then takes 0.2 to 0.8 s. [Writing always](../writing-early.md) was measured too, and lost.
 
-**Test.** `tests/gateway/test_remarks.py::test_the_last_words_before_a_close_in_a_jam_outlast_a_power_cut`. Its case `[1]` is the expected failure.
+**Open.** The figures above still hold for a gateway that is behind on a clear channel, and for a starved room.
+
+**Test.** `tests/gateway/test_remarks.py::test_the_last_words_before_a_close_in_a_jam_outlast_a_power_cut`. Its case `[1]` failed before.

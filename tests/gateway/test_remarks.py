@@ -271,9 +271,9 @@ def test_a_power_cut_in_an_outage_takes_under_one_and_a_half_seconds(after_s: fl
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("after_s", [pytest.param(1, marks=_UNWRITTEN), 5])
+@pytest.mark.parametrize("after_s", [1, 5])
 def test_the_last_words_before_a_close_in_a_jam_outlast_a_power_cut(after_s: float) -> None:
-    """The gateway runs, so the nodes write nothing until it is 6 s behind."""
+    """The gateway runs, so the nodes write only because it is behind."""
     with StubbedRoom(talkers=2) as room:
         staff = listening_from_boot(room)
         room.run(9)
