@@ -84,10 +84,13 @@ def test_sound_that_is_erased_while_its_only_node_is_cut_off_is_not_fetched(whol
 
 
 @pytest.mark.slow
-def test_a_moment_that_a_living_node_has_had_to_let_go_is_not_called_lost(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_a_moment_that_a_living_node_has_had_to_let_go_is_not_called_lost(
+    monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
     monkeypatch.setattr(capture_buffer, "KEPT_SLOTS", 30)
     monkeypatch.setattr(spool, "_AWAY_SLOTS", spool._BEHIND_SLOTS)  # or their disks would have it
-    with StubbedRoom(nodes=4, talkers=1) as room:
+    with StubbedRoom(nodes=4, talkers=1, seed=seed) as room:
         room.run(1)
         room.strike(do="pause", target="gateway", for_s=4)
         room.run(10)

@@ -120,8 +120,9 @@ def test_no_server_has_any_of_it_from_a_mute(gateway_is_away: bool, tmp_path: Pa
         assert room.export(tmp_path / "out")["whole"]
 
 
-def test_what_nodes_wrote_before_they_all_rebooted_is_fetched_and_the_rest_is_a_gap(tmp_path: Path) -> None:
-    with TrackedRoom() as room:
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_what_nodes_wrote_before_they_all_rebooted_is_fetched_and_the_rest_is_a_gap(tmp_path: Path, seed: int) -> None:
+    with TrackedRoom(seed=seed) as room:
         room.run(4)
         room.strike(**GATEWAY, for_s=16)
         room.run(10)

@@ -155,7 +155,7 @@ class Breaks:
         for playout, since_s in self._stuck_since_s.items():
             hole, stop_slot, at = playout.hole, playout.stop_slot, playout.published
             may_be_erased = at.reached_at < self._context.listening.doubted_until_s
-            patience_s = _UNTOLD_S if may_be_erased else STUCK_S
+            patience_s = _UNTOLD_S if may_be_erased else 0 if playout.nobody_has_its_hole else STUCK_S
             if playout.is_unknown and stop_slot is not None and hole.stop >= stop_slot:  # all of it is owed
                 if (self._playouts.now_slot - stop_slot) * SLOT_S > SPOOL_S:
                     self._context.listening.note_unheard(at.slot, stop_slot)

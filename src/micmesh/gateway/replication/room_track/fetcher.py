@@ -62,6 +62,7 @@ class _Piece:
     surveys: int = 0
     node: int | None = None  # that is being asked
     tries: int = 0  # of that node
+    denied: set[int] = field(default_factory=set)  # the slots that that node lacks
     denials: int = 0
     failures: int = 0  # since the last survey
     due_at_s: float = -math.inf  # when it is next asked for
@@ -109,9 +110,7 @@ class Fetcher:
 
     def note_denial(self, node: int, slot: int) -> None:
         if self.is_asking(node, slot):
-            piece = self._pieces[slot // PIECE_SLOTS]
-            piece.denials += 1
-            _pass_over(piece)
+            self._pieces[slot // PIECE_SLOTS].denied.add(slot)
 
     def forget(self, slots: Moments) -> None:
         """The nodes are asked anew of those slots."""
@@ -139,7 +138,7 @@ class Fetcher:
         sketchers = self._count_sketchers()
         for number in in_hand:
             piece = self._pieces[number]
-            _follow_its_node(piece, in_reach, now_s)
+            _follow_its_node(piece, pending & [_span_of(number)], in_reach, now_s)
             has_a_quorum = self._has_a_quorum(number, in_reach)
             if has_a_quorum and _is_unobtainable(piece, in_reach, now_s):
                 unobtainable.append(_span_of(number))
@@ -248,10 +247,15 @@ def _pass_over(piece: _Piece) -> None:
     if piece.node is not None:
         piece.scores_db.pop(piece.node, None)
     piece.node, piece.tries, piece.due_at_s = None, 0, -math.inf
+    piece.denied = set()
     piece.failures += 1
 
 
-def _follow_its_node(piece: _Piece, in_reach: set[int], now_s: float) -> None:
+def _follow_its_node(piece: _Piece, pending: Moments, in_reach: set[int], now_s: float) -> None:
+    """A node that lacks some of a piece may be the only one that has the rest, so it is asked until that has come."""
+    if piece.denied and not pending - ((slot, slot + 1) for slot in piece.denied):
+        piece.denials += 1
+        _pass_over(piece)
     is_unanswered = piece.node is not None and now_s >= piece.due_at_s
     if is_unanswered and (piece.tries >= _TRIES or piece.node not in in_reach):
         _pass_over(piece)
