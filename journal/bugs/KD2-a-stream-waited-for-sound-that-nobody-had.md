@@ -11,6 +11,6 @@ That was so in 4 rooms of 20, and in 5 of 20 with the old draws.
 
 **Fix.** It steps at once over a hole that every node has denied. All 20 rooms then recovered within a second.
 
-**Test.** `tests/gateway/test_outages.py::test_a_moment_that_a_living_node_has_had_to_let_go_is_not_called_lost`, which now plays eight seeds.
+**Test.** `tests/gateway/test_outages.py::test_a_moment_that_a_living_node_has_had_to_let_go_is_not_called_lost`, which now makes its holes itself.
 
 **Cost.** None.

@@ -84,16 +84,19 @@ def test_sound_that_is_erased_while_its_only_node_is_cut_off_is_not_fetched(whol
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", range(1, 9))
+@pytest.mark.parametrize("cuts", [1, 3])
 def test_a_moment_that_a_living_node_has_had_to_let_go_is_not_called_lost(
-    monkeypatch: pytest.MonkeyPatch, seed: int
+    monkeypatch: pytest.MonkeyPatch, cuts: int
 ) -> None:
     monkeypatch.setattr(capture_buffer, "KEPT_SLOTS", 30)
     monkeypatch.setattr(spool, "_AWAY_SLOTS", spool._BEHIND_SLOTS)  # or their disks would have it
-    with StubbedRoom(nodes=4, talkers=1, seed=seed) as room:
+    with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(1)
         room.strike(do="pause", target="gateway", for_s=4)
-        room.run(10)
+        for _ in range(cuts):  # or its socket may keep all of that time
+            room.strike(do="radio", loss=1, for_s=0.15)
+            room.run(0.5)
+        room.run(10 - cuts / 2)
         assert moments_missing(room) and not any(frame.lost for frame, _ in room.frames)
         assert room.recovery_s(room.now - 2) < 1 and not leader_of(room)._streams.owed.frontiers
 
