@@ -1,6 +1,6 @@
 # HS5: A meeting that follows a close within one outage of the phones can lack its first 13 s
 
-State: closed, not reproduced as a loss
+State: open
 
 Found by: a tester of the fixes to phones
 
@@ -13,4 +13,8 @@ A coordinator that is short of processor time takes no second look, and the gate
 
 **What is left.** The lateness, which is that of any starved room ([O303](O303-a-starved-venue-ends-unsaved.md)). Nodes keep late sound only in memory, for two minutes, so such a fetch has about 20 s to spare.
 
-**Test.** `test_a_meeting_that_follows_a_close_within_one_outage_lacks_nothing`, with a second look and without, and `test_a_phone_that_comes_back_to_a_slow_network_still_gives_its_backlog`.
+**Reopened.** It was closed because one microphone is fetched after 100 s. The room track has since replaced that fetch. While the coordinator takes no second look, such speech is in `room.flac`, and in no stream and no transcript ([SP5](SP5-a-remark-that-no-tracker-hears.md)).
+
+**Left to try.** Give a nameless stream to loud sound of the track that no tracker has looked at after a bounded wait.
+
+**Test.** `test_a_meeting_that_follows_a_close_within_one_outage_lacks_nothing`, with a second look and without. Its demand for a stream without one is an expected failure. And `test_a_phone_that_comes_back_to_a_slow_network_still_gives_its_backlog`.

@@ -5,31 +5,106 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 19
+## Open: 94
 
 | Id | What happened |
 |---|---|
+| [AX1](AX1-crossing-orders-are-both-confirmed.md) | Two orders that cross at two proxies are both confirmed |
+| [AX9](AX9-a-wrong-key-is-never-named.md) | A standby with another key is refused, and nothing says why |
+| [CN6](CN6-gstreamer-swaps-channels.md) | The manual's GStreamer receiver swaps channels |
+| [CN7](CN7-gstreamer-exits-at-a-restart.md) | The manual's GStreamer receiver exits when `micmesh rtp` restarts |
+| [CN10](CN10-subtitles-break-at-no-break-spaces.md) | Subtitles break where they may not |
+| [DB2](DB2-a-jam-fills-resting-streams.md) | A jam fills resting streams with whoever speaks |
+| [DB4](DB4-a-room-below-its-best-microphone.md) | A room can end below its best microphone |
+| [DB5](DB5-another-person-under-a-name.md) | A stream carries another person, and is not marked |
+| [DN1](DN1-a-given-up-write-lands-after-the-sweep.md) | A write that was given up lands after the sweep |
+| [DN5](DN5-the-store-follows-http-proxy.md) | The store's requests follow `HTTP_PROXY` |
+| [DN6](DN6-twins-need-the-name-service.md) | Twins do not pair while names cannot be looked up |
+| [DN7](DN7-a-reset-leaves-a-traceback.md) | A reset leaves a traceback in the gateway's log |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
+| [HS5](HS5-a-meeting-opened-in-an-outage.md) | A meeting that follows a close within one outage of the phones can lack its first 13 s |
 | [JD1](JD1-a-long-jams-sound-stays-on-the-nodes.md) | After a long jam, its sound stays on the nodes' disks for longer than it did |
+| [KD3](KD3-a-stall-makes-a-node-write.md) | A stall of the machine can make a node write its sound |
 | [KN14](KN14-what-an-erasure-cannot-do.md) | Limits of erasing and muting that were listed as faults |
 | [KN16](KN16-a-room-stays-ahead.md) | A room whose clock got ahead stays ahead |
 | [KN21](KN21-a-saved-came-two-minutes-late.md) | A few `saved` came over two minutes late |
 | [KN31](KN31-frames-wait-with-no-fault.md) | Frames come up to 9 s late with no fault |
 | [KN46](KN46-a-mute-after-hundreds.md) | A mute costs more with each earlier one of its meeting |
 | [KN48](KN48-other-voices-and-wrong-words.md) | Other voices leak in, and one word in seven is wrong |
+| [KU3](KU3-a-track-in-an-unfinished-erasure.md) | 18 frames of a room track were not shown to be withheld |
+| [KU4](KU4-a-stopped-host-had-a-gap.md) | A host that was stopped under stalls had a gap of 2 s |
+| [KU5](KU5-starved-nodes-lost-frames.md) | Starved nodes lost 32 frames in a rolling upgrade |
+| [KU6](KU6-a-new-bridge-drops-a-lone-backlog.md) | A new bridge drops the backlog of a phone that shares no sound |
+| [KU10](KU10-an-erasure-waits-minutes-for-saving.md) | An erasure can wait minutes for saving |
+| [KU12](KU12-a-takeover-forgets-a-stray-phones-frames.md) | A gateway's failure leaves another room's talk served |
+| [KU13](KU13-a-leader-that-no-proxy-reaches.md) | A leader that no proxy reaches is not replaced |
+| [KU17](KU17-linked-streams-share-seconds.md) | Linked streams can share up to 5.6 s |
+| [KU18](KU18-frames-came-after-their-end.md) | A late joiner got a stream's frames after its `end` |
+| [KU19](KU19-the-proxys-benchmark-hangs.md) | `benchmarks.proxy_delay` gives no result for many rooms |
+| [KU20](KU20-a-hundred-listeners-and-a-chain-of-takeovers.md) | With 100 listeners, one failure became a chain of takeovers |
+| [KU21](KU21-a-room-offers-over-4-mbps.md) | With no fault, a room can offer over 4 Mbps for a second |
+| [KU23](KU23-four-untraced-answers.md) | Four wrong answers were seen once, and never traced |
+| [KU24](KU24-two-files-with-changing-rates.md) | `separate` can fail where two files' rates both change |
+| [KU27](KU27-the-labs-priorities-slow-a-mute.md) | The lab's priorities for a crowd make a mute slower |
+| [KU28](KU28-a-stall-between-two-clock-readings.md) | Two more places can be misled by a stall between two clock readings |
+| [KU29](KU29-frames-skipped-and-a-frame-unpublished.md) | Plain PCM skipped frames, and a frame that nobody published was archived |
 | [LJ1](LJ1-a-late-joiner-got-an-earlier-stream.md) | A client that joined late was sent an earlier stream, and so had a hole |
+| [LT2](LT2-slow-downloads-stop-all-exports.md) | Four slow downloads leave every other export with no answer |
+| [LT4](LT4-a-deposed-gateway-keeps-its-sound.md) | A deposed gateway keeps its sound in memory, also after a deletion |
+| [LT5](LT5-history-readers-delay-the-live-sound.md) | Readers of history make another client's live frames late |
+| [LT6](LT6-no-resume-after-380-streams.md) | A client that names all its streams cannot resume after about 380 |
+| [LT7](LT7-a-long-outage-loses-a-talker.md) | After a gateway's outage of 39 minutes, sound expires while other sound is fetched |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
+| [OT2](OT2-an-order-that-missed-its-seal.md) | A meeting whose opening missed its seal never expires, and its deletion waits |
+| [OT7](OT7-the-way-back.md) | The way back to 0.4.1 needs more than the servers' folders |
+| [PA2](PA2-a-named-remark-stays-someone-on-screens.md) | A named remark stays "Someone" on phones and screens |
+| [PA3](PA3-the-erasing-dialog-says-for-good.md) | The dialog does not say that an erased talker is recorded again |
+| [PA5](PA5-naming-a-remark-names-a-talker.md) | Naming a remark can name a whole talker |
+| [PA7](PA7-an-open-meetings-export-is-partial.md) | The page does not say that an open meeting's export is partial |
+| [PA8](PA8-a-search-for-a-title-and-a-word.md) | A search for a word of the title and a spoken word finds nothing |
+| [PA9](PA9-a-merge-drops-a-name.md) | Merging two named talkers drops one name, with no word |
+| [PA10](PA10-the-page-shows-a-commands-words.md) | The page refuses an export in a command's words |
+| [PA14](PA14-no-phones-look-like-an-unconfirmed-mute.md) | A room with no phones left raises `mute_unconfirmed` |
+| [PA15](PA15-approving-a-dismissed-phone.md) | Approving a revoked phone seems to work, and does not |
+| [PA16](PA16-a-takeover-forgets-that-a-node-is-off.md) | A takeover forgets that a node was marked as off |
+| [PA17](PA17-a-dead-proxy-raises-no-alarm.md) | The death of one of two proxies raises no alarm |
+| [PA18](PA18-a-dead-raw-microphone-stays-pressed.md) | "Raw mic" stays pressed when its node dies |
 | [PH4](PH4-a-round-trip-gets-phones-left-out.md) | On uneven Wi-Fi, the wait for an answer costs phones half their gain |
 | [PR2](PR2-a-room-closed-before-its-second-look.md) | A lab's room told its clients that they had everything, and then found more speech |
 | [PR4](PR4-an-announced-end-lost-its-link.md) | A takeover with no frames was forgotten, since an announcement had space only for its end |
 | [PR5](PR5-a-resume-waits-for-the-archive.md) | At a second takeover, a client that gives no `saved=` waits for the archive |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
+| [RC4](RC4-an-erased-guest-is-heard-live.md) | An erased guest's last remark reaches live clients after the answer |
+| [SD1](SD1-an-overloaded-venue-breaks-the-order.md) | An overloaded venue sends late frames with no mark |
+| [SD2](SD2-a-starved-gateway-holds-finished-frames.md) | A starved gateway holds finished frames for 45 to 63 ms |
+| [SD3](SD3-a-head-waits-for-its-most-stalled-sender.md) | On a busy host, a head waits for its most stalled sender |
+| [SD4](SD4-a-twin-costs-as-much-as-a-leader.md) | A twin that only mirrors costs 85% of a leader |
+| [TN3](TN3-a-starved-leader-goes-on-in-a-split.md) | In a starved room, both sides of a short split publish |
+| [TN6](TN6-booted-nodes-lead-with-an-old-epoch.md) | After every node has rebooted, they follow an old epoch |
+| [TN8](TN8-a-splice-misses-a-stored-plan.md) | A spliced client misses a plan that history has |
+| [TN9](TN9-a-twin-says-saved-on-wiped-nodes.md) | A new twin's `saved` names a node that has been wiped |
+| [TV1](TV1-a-takeovers-first-frames-are-late.md) | In a large room, a takeover's first frames are late |
+| [TV2](TV2-a-hiccup-delays-the-next-takeover.md) | A hiccup of the leader delays the next takeover |
+| [TV4](TV4-a-late-leader-keeps-the-room.md) | A leader that keeps stalling keeps the room |
+| [US1](US1-first-words-fall-between-a-stream-and-a-remark.md) | A talker's first word can be in no stream |
+| [US2](US2-the-next-meetings-first-speaker.md) | The next meeting's first speaker is late, and under "Someone" |
+| [US3](US3-a-remark-is-added-to-its-own-talker.md) | A remark is added to its own talker's stream in the export |
+| [US4](US4-the-owners-token-lasts-half-a-day.md) | A link that was asked for 30 days lasts 12 hours, with no word |
+| [US5](US5-a-close-is-called-an-erasure.md) | A slow close is called an erasure |
+| [US6](US6-the-gateways-folder.md) | The manual's gateway does not start on a new machine |
+| [VE3](VE3-late-takeovers-link-the-wrong-talkers.md) | In a venue with late rooms and takeovers, links name the wrong talker |
+| [VE4](VE4-a-venues-first-seconds-are-late.md) | When all rooms open at once, their first seconds are late |
+| [VE7](VE7-the-table-of-time-hides-takeovers.md) | `benchmarks.time_spent` hides a takeover's late frames |
 | [VO1](VO1-a-like-voice-is-taken-for-a-leak.md) | A newcomer who sounds like somebody who is speaking is taken for a leak |
+| [WD4](WD4-an-erasure-waits-for-ever-for-a-dead-server.md) | An erasure never ends while one server is dead and another has restarted |
+| [WD8](WD8-plain-pcm-has-no-gate.md) | Plain PCM has other voices between its talker's turns |
+| [WD9](WD9-every-date-is-unproved.md) | By default every frame has `date_unproved` |
+| [WD30](WD30-a-host-has-no-caution.md) | `micmesh host` has no `--caution` |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 | [YP5](YP5-named-inputs-after-an-upgrade.md) | After an upgrade, a named input can still get a revoked node |
 
-## Partly fixed: 58
+## Partly fixed: 59
 
 | Id | What happened |
 |---|---|
@@ -55,6 +130,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [KN35](KN35-a-dozing-client-parts-the-clocks.md) | A dozing Wi-Fi client stops all filtering, and can part the clocks |
 | [KN37](KN37-phones-out-of-step.md) | Phones can be out of step, and one early phone got all the others left out |
 | [KN45](KN45-a-missed-write-is-called-rot.md) | A write that missed a server was called damage |
+| [KU7](KU7-a-split-rooms-track-lacks-the-far-side.md) | A split room's track lacks the far side |
 | [L1](L1-neighbours-lose-their-streams.md) | In an echoing hall, people who sit still lose their streams |
 | [L6](L6-strangers-at-enrolment-and-ports.md) | A stranger could be approved, take new nodes, or race for a port |
 | [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
@@ -92,11 +168,10 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
 | [YS4](YS4-a-wrong-date-shifts-a-backlog.md) | A wrong date after a restart shifts phones' backlog, and the export says `whole` |
 
-## Closed, not reproduced: 11
+## Closed, not reproduced: 10
 
 | Id | What happened |
 |---|---|
-| [HS5](HS5-a-meeting-opened-in-an-outage.md) | A meeting that follows a close within one outage of the phones can lack its first 13 s |
 | [KN13](KN13-expired-sound-with-no-term.md) | Keepers were said to keep expired sound of a stream whose id has no term |
 | [KN17](KN17-no-copy-was-left.md) | Sound is gone if the archive is away and nearly every disk is lost |
 | [KN36](KN36-jumps-behind-noise-gates.md) | Streams seemed to jump with a gate on every microphone |
@@ -108,7 +183,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 847
+## Fixed: 900
 
 | Id | What happened |
 |---|---|
@@ -134,6 +209,13 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [AR6](AR6-an-hour-of-too-much-text.md) | An hour with over 8 MB of text could not be read |
 | [AR7](AR7-a-gateway-took-one-server.md) | A gateway took a single server for its archive |
 | [AR8](AR8-a-full-disk-gave-a-traceback.md) | An export to a full disk ended in a traceback |
+| [AX2](AX2-a-cut-off-proxy-showed-the-next-meeting.md) | A proxy that was cut off gave its readers the next meeting's captions |
+| [AX3](AX3-a-cut-off-proxy-went-on-with-an-export.md) | A download went on after its link was revoked and its meeting deleted |
+| [AX4](AX4-an-erase-after-a-confirmed-keep.md) | An Erase at one proxy destroyed what a Keep at another had just released |
+| [AX5](AX5-an-audio-token-read-the-last-meeting.md) | An `audio` token read the last meeting's title, words and names |
+| [AX8](AX8-names-from-the-private-part.md) | A feed named somebody who spoke only in private |
+| [AX10](AX10-a-refused-new-code-was-made.md) | A new code was refused, and the old one ended all the same |
+| [AX11](AX11-yesterdays-meeting-was-heard.md) | A listener got yesterday's meeting after a night with the venue off |
 | [B1, D3](B1-D3-orders-dated-by-a-wrong-clock.md) | A gateway that booted with its clock behind misdated every order |
 | [B2, D1](B2-D1-a-restore-erased-later-meetings.md) | Restoring the proxy's folder erased every meeting since the backup |
 | [B3, D2](B3-D2-one-date-expired-meetings.md) | One wrong date expired every meeting |
@@ -181,6 +263,15 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [CL8](CL8-a-second-tab-takes-a-posting-phones-place.md) | A second tab takes the place of a phone that uses POST |
 | [CL9](CL9-a-paused-proxy-undid-a-correction.md) | A paused proxy undid a later correction |
 | [CL10](CL10-four-leads-on-words.md) | Four smaller faults of names, searches and repeats |
+| [CN1](CN1-first-words-at-one-phone.md) | The first words of a meeting by phones were in no talker's file |
+| [CN2](CN2-a-files-channels-were-taken-to-be-in-step.md) | `micmesh separate` took a file's channels to be in step |
+| [CN3](CN3-a-recorder-made-time-up.md) | One recorder's repeated buffer made all the others seem to pause |
+| [CN4](CN4-one-array-gave-no-warning.md) | One array of microphones gave two files for each person, and no warning |
+| [CN5](CN5-the-default-feed-had-no-remarks.md) | The default feed of `micmesh rtp` never played a nameless remark |
+| [CN8](CN8-the-last-phrase-got-no-final-caption.md) | A meeting's last phrase got no final caption |
+| [CN9](CN9-a-quick-phrase-lost-its-end.md) | A quick phrase lost its last words, and the line was called final |
+| [CN11](CN11-a-wavs-picture-became-noise.md) | A WAV's cover picture became 3 s of full-scale noise |
+| [CN12](CN12-listen-left-out-a-linked-word.md) | `micmesh listen` left out a linked word, and exited with 0 |
 | [CO1](CO1-unmarked-late-frames.md) | Frames that had waited between gateway and proxy came unmarked |
 | [CV1](CV1-the-manuals-ffmpeg-trusted-any-server.md) | The manual's ffmpeg command gave its token to any server |
 | [CV2](CV2-a-client-outlived-its-cancellation.md) | A client could outlive its cancellation |
@@ -198,6 +289,10 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [D13](D13-no-meeting-no-history.md) | An `audio` token heard past meetings once the proxy had lost its folder |
 | [D14](D14-nodes-kept-a-deleted-meeting.md) | Nodes kept two minutes of a deleted meeting |
 | [D15](D15-strangers-work-in-turns.md) | With no token, anyone could make every room 2 s late |
+| [DN2](DN2-aiohttp-repeated-a-delete.md) | The client said that nothing was done, of a deletion that was |
+| [DN3](DN3-one-gateways-cookie.md) | One gateway's cookie shut the proxy out of the others |
+| [DN4](DN4-a-hang-up-cancelled-a-stop.md) | A mute was dropped if its sender did not wait |
+| [DN8](DN8-a-full-xfs-took-no-stop.md) | A node with a full XFS disk needed 42 tries to write a stop |
 | [DQ1](DQ1-many-doubts-stall-a-proxy.md) | A meeting with many doubts kept its proxy busy |
 | [DS1](DS1-a-deletion-shrinks.md) | A deletion can shrink, and leave half a second on a keeper |
 | [E1](E1-a-tone-is-not-clipping.md) | A tone of 3 s turned the room's filtering off for five minutes |
@@ -321,6 +416,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [K1](K1-a-stranger-restarted-a-server.md) | Anyone who reached an archive server could end it |
 | [K5](K5-a-meeting-that-the-archive-never-heard-of.md) | A restore erased a meeting that was held while the archive was away |
 | [K6](K6-a-deletion-that-was-not-done.md) | A deletion was answered as done, and was not |
+| [KD1](KD1-the-room-track-dropped-a-nodes-last-frames.md) | The room track dropped frames that only one node had |
+| [KD2](KD2-a-stream-waited-for-sound-that-nobody-had.md) | A stream waited 3 s at each hole that every node had denied |
 | [KN2](KN2-a-new-code-was-refused.md) | A captions link was refused in a meeting's first half second |
 | [KN3](KN3-a-phone-sends-a-second-of-a-mute.md) | A phone that misses a mute sends a second of it |
 | [KN4, KN5, WK2](KN4-a-meeting-that-only-one-proxy-knew.md) | An opening that only a cut-off proxy had |
@@ -348,6 +445,10 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [KN51](KN51-an-old-journal-was-taken-over-again.md) | A gateway with an old journal took a closed meeting's streams over again |
 | [KN54](KN54-fresh-stories-failed.md) | One fresh story in 200 to 700 failed, so any change could turn a pinned one |
 | [KN55](KN55-tests-skipped-in-silence.md) | CI skipped tests in silence |
+| [KU1](KU1-erasing-a-remark-destroyed-its-talker.md) | Erasing a linked remark by its id destroyed the talker to whom the room had linked it |
+| [KU2](KU2-later-speech-stayed-served.md) | What an erased talker had said since stayed served when a remark that was linked to them was erased |
+| [KU9](KU9-an-old-command-advises-emptying-a-server.md) | An older `micmesh archive` advises emptying a server of a newer format |
+| [KU11](KU11-a-runs-copy-was-whole-with-holes.md) | The export of a run's copy was whole with holes in its room track |
 | [L2](L2-late-senders-taken-for-a-queue.md) | A room stayed at congestion level 5 after an overload |
 | [L3](L3-a-server-takes-all-memory.md) | One flipped bit made an archive server take all memory |
 | [L4](L4-decoded-again.md) | A rescued frame that was decoded again could fail a whole export |
@@ -365,6 +466,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [LM7](LM7-tls-errors-on-busy-cores.md) | Busy proxies logged fatal errors of TLS that were none |
 | [LM8](LM8-speakers-with-no-line.md) | An export listed speakers who had said nothing |
 | [LS1](LS1-sound-beside-a-deleted-stream-stayed-withheld.md) | Sound that was withheld beside a deleted stream could never be settled |
+| [LT1](LT1-a-mute-waited-for-the-disk.md) | A mute waited for the proxy's disk, and the sound of that wait was kept |
+| [LT3](LT3-a-full-log-is-called-a-failing-disk.md) | A log at its cap is called a failing disk |
 | [M1](M1-an-erasure-after-an-outage-took-everyone.md) | Erasing a talker just after an outage took everyone's unsaved speech |
 | [M10](M10-a-verdict-took-another-meeting.md) | `settle --erase` destroyed more than the person had decided |
 | [M11](M11-only-a-hundred-were-withheld.md) | Of over 100 spans to withhold, the oldest were served |
@@ -505,6 +608,10 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [N501](N501-the-survey-crowds-out-saving.md) | On a narrow link, a new gateway's survey crowds out saving |
 | [N510](N510-a-clip-outlived-its-erasure.md) | A clip that was being downloaded arrived whole after its talker's erasure |
 | [N520](N520-a-plan-went-back-at-a-second-resume.md) | A client without `epoch=` got an older plan at its second resume |
+| [ND4](ND4-a-stop-in-an-open-meeting-loses-sound.md) | Ctrl-C in an open meeting loses its last seconds, and on a full disk far more |
+| [ND5](ND5-a-stop-that-does-not-wait.md) | A host takes no answer for "saved", and stops |
+| [ND6](ND6-a-wired-desk-stood-for-the-room.md) | A wired desk stood for the room while every microphone was cut off |
+| [ND7](ND7-a-lone-node-had-seen-everything.md) | A node that was alone said that it had seen no speech |
 | [NS1](NS1-a-full-disk-undid-a-stop.md) | On a full disk, a restart of the host undid a mute or a close |
 | [NS3](NS3-a-close-after-a-boot-put-earlier-sound-in-doubt.md) | A close just after a boot put earlier sound in doubt |
 | [NS5](NS5-a-host-that-is-stopped-just-after-a-close.md) | A host that is stopped just after a close leaves a gap in that meeting |
@@ -612,7 +719,16 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [OR13](OR13-a-late-approval.md) | A repeated change of nodes was made again after the gateway had restarted |
 | [OR14](OR14-a-carried-stop-had-an-old-floor.md) | A stop that a second proxy carried over withheld 21 s from before it |
 | [OR15](OR15-a-close-misses-an-opening-of-just-before.md) | A close misses a meeting that another proxy opened milliseconds before |
+| [OT4](OT4-a-lost-room-track-passed-verify.md) | A saved room track was lost, and `verify` passed |
+| [OT5](OT5-a-lost-meeting-was-called-whole.md) | A meeting that a restore had lost had an empty transcript that was called whole |
+| [OT6](OT6-the-status-of-verify.md) | `verify` exited with 2 for a silent server, and for a room with no sound |
 | [P60](P60-a-talker-who-broke-in-was-muted.md) | A talker who broke in on the loudspeakers was muted |
+| [PA1](PA1-a-kept-stream-had-a-row-that-said-erased.md) | A talker of whom a stream was kept had a row that said "erased", with no buttons |
+| [PA4](PA4-a-revoked-colleague-kept-the-code.md) | A revoked colleague still read the captions by the meeting's code |
+| [PA6](PA6-an-erased-talker-had-a-file.md) | An erased talker who had left still had a file in the export |
+| [PA11](PA11-three-doubts-for-one-line.md) | A line that had been given away left three doubts, and a silent file |
+| [PA12](PA12-a-room-that-hears-nothing-is-well.md) | A room that hears nothing says "all is well" |
+| [PA13](PA13-stop-left-another-tab-sending.md) | A phone said that its microphone was off while another tab sent |
 | [PF1](PF1-an-erasure-broke-the-page.md) | An erasure in an open meeting broke its page for good |
 | [PF2](PF2-a-named-remark-stayed-someone.md) | A named remark stayed Someone, and could not be heard |
 | [PF3](PF3-the-nodes-page-with-a-token.md) | The Nodes page failed if the gateway had the venue's own secret |
@@ -701,6 +817,12 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [R92](R92-no-saved-for-frames-that-were-searched.md) | A client that resumes during an erasure's search misses some `saved` |
 | [R93](R93-a-takeover-in-a-page-that-was-never-stored.md) | A successor's frames were stored, and its takeover was not |
 | [R201](R201-sealed-names-in-the-servers-files.md) | An erased name stays, sealed, in the archive servers' files |
+| [RC1](RC1-one-missed-close-and-nothing-was-saved-again.md) | After one missed close, no meeting was called saved again |
+| [RC2](RC2-the-room-track-outlived-an-erasure.md) | In a meeting that was once muted, an erased talker's aside stayed in the room track |
+| [RC3](RC3-the-room-track-outlived-a-deleted-stream.md) | After a takeover, `archive delete --stream` left the talker's voice in the room track |
+| [RC5](RC5-a-verdict-doubted-the-previous-speaker.md) | Settling an erased talker's stream put the previous speaker in doubt |
+| [RC6](RC6-a-muted-meeting-was-whole.md) | The export of a muted meeting called itself whole |
+| [RC7](RC7-whole-after-a-restart-and-a-mute.md) | After a restart and a mute, an export was whole without the meeting's last 10 s |
 | [RE1](RE1-told-to-empty-a-later-archive.md) | A command that was too old advised emptying the archive |
 | [RI1](RI1-a-suppressor-condemned-its-neighbours.md) | A microphone that suppressed its noise got the others set aside |
 | [RI2](RI2-small-rooms-lost-to-the-louder-microphone.md) | With few microphones, `separate` did worse than opening the louder one |
@@ -772,6 +894,10 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TL5](TL5-a-second-run-dismisses-the-first.md) | A second device with the same token dismisses the one that is working |
 | [TL6](TL6-a-lone-captioner-loses-words.md) | Live captions lose words when the only captioner's recogniser fails |
 | [TL7](TL7-late-resends-are-thrown-away.md) | The bridge throws away resent sound if the round trip is over 40 ms |
+| [TN1](TN1-a-splice-withheld-the-next-meeting.md) | A listener lost live frames at each takeover in its second meeting |
+| [TN2](TN2-a-blip-of-the-standbys-cable.md) | A blip of the standby's own cable deposes a healthy leader |
+| [TN4](TN4-a-twin-that-nobody-hears-is-ready.md) | A twin that no node hears is called ready |
+| [TN7](TN7-a-twin-that-is-no-better-takes-over.md) | A twin deposes a leader that no node hears, and then emits nothing |
 | [TO1](TO1-half-past-nine.md) | `archive delete` read 09.30 as 0.3 s after nine |
 | [TO2](TO2-a-deletion-before-saving.md) | `archive delete` exited with 0, and sound of its span was then saved |
 | [TO3](TO3-a-dropped-room-never-expires.md) | A dropped room's meetings never expire once the proxy is replaced |
@@ -869,6 +995,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [W50](W50-first-words-matched-anybody.md) | A stream born of one word was given to the next stranger |
 | [W51](W51-a-head-muted-a-place-that-the-tracker-heard.md) | A head muted a place that the tracker heard |
 | [W52](W52-a-stream-was-muted-as-it-moved.md) | A stream was muted as it moved |
+| [WD1](WD1-every-export-had-the-room-track.md) | A guest's export had the room track, with every aside |
+| [WD2](WD2-no-preview-named-the-room-track.md) | No preview said that the room track would be destroyed |
 | [WK1](WK1-a-dead-gateways-missed-mute.md) | Sound from after a missed mute stays if its gateway dies first |
 | [WK8](WK8-a-revoked-token-at-another-proxy.md) | A confirmed revocation took seconds to hold at another proxy |
 | [WK13, WK54](WK13-a-backup-lacked-the-old-keys.md) | After a change of token, a backup of the store could not be opened |

@@ -22,7 +22,7 @@ from tests.gateway.spoken_meeting import Script, fates, pages_of, perform, play,
 from tests.gateway.tracked_room import spans_of
 
 ROOM = {"nodes": 4, "talkers": 2, "size_m": [6, 5, 3], "rt60_s": 0.3, "layout": "boardroom"}
-_IN_NO_STREAM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SP5: no tracker has looked at it")
+_IN_NO_STREAM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="HS5, SP5: no tracker has looked")
 
 
 @contextmanager

@@ -1,0 +1,13 @@
+# AX9: A standby with another key is refused, and nothing says why
+
+State: open
+
+Found by: a tester of access, on real processes
+
+**How it showed.** The wire refused it, and it never led. But no log and no alarm named the key. The status only said "not ready".
+
+**Cause.** The side that accepts finds the wrong key, closes, and logs nothing. The side that dials sees only a reset, which `Wire._greet` passes over.
+
+**Left to try.** Let the proxy compare the two gateways' public keys, and raise an alarm.
+
+**Test.** None yet.

@@ -1,0 +1,13 @@
+# DN6: Twins do not pair while names cannot be looked up
+
+State: open
+
+Found by: a tester of the design and its libraries
+
+**How it showed.** The name service failed, and a standby restarted. The twins did not pair until the names were back, though the proxy reached both. That was 2 runs of 2.
+
+**Cause.** `Wire._dial` calls `loop.getaddrinfo`, with no timeout and no memory. All else dials through `names.py`, which keeps the last address.
+
+**Left to try.** Dial through `names.py`.
+
+**Test.** None yet.

@@ -1,0 +1,13 @@
+# PA8: A search for a word of the title and a spoken word finds nothing
+
+State: open
+
+Found by: a tester of the pages, in a browser
+
+**How it showed.** Each word alone found the meeting. Together they found nothing.
+
+**Cause.** All the words must be in the title, or all in the speech.
+
+**Left to try.** Look in the speech only for the words that the title lacks.
+
+**Test.** None yet.
