@@ -12,6 +12,8 @@ Found by: a tester of the clients.
 
 **What lost.** Marking a slot with one sketch as unseen also finds the word, by a second look. But a room with one working microphone was then saved over 40 s after its close, and not after 1.2 s.
 
+The first fix asked for a sketch of the window's very last slot. That passed on virtual time, but a phone's comes a slot late, and the tester's script still failed.
+
 **Test.** `tests/gateway/test_first_words_at_one_microphone.py`.
 
 **Cost.** While a room has only one microphone, a door or a cough gets a nameless stream too.

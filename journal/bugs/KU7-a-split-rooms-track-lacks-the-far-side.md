@@ -13,4 +13,4 @@ Found by: a reader of the known bugs. A tester of the nodes then showed it as [N
 **What is left.** With half or more in reach, the track is still made from those, so a talker on the far side is in it only as they hear him.
 To wait for fewer would hold a meeting up when half its nodes have died for good. To fetch it twice needs a rule for which of two frames of one moment a reader gets.
 
-**Test.** `tests/gateway/test_absent_microphones.py`, the case `KU7`. Its `test_the_track_takes_the_best_microphone_though_it_was_cut_off_with_a_few_others` is expected to fail.
+**Test.** `tests/gateway/test_absent_microphones.py::test_the_track_takes_the_best_microphone_though_it_was_cut_off`. It passes with four of six cut off, and is expected to fail with three.

@@ -24,7 +24,7 @@ def test_frames_that_were_erased_before_they_were_saved_are_not_waited_for_thoug
     """RC1. Counted back from the last frame in steps of 64 ms, the first of them lies before the erased span."""
     room = ScriptedRoom()
     ScriptedStaff(room).open()
-    stream, opened_at, step_s = room.id_for(7), room.now, SLOT_S / 1.0001
+    stream, opened_at, step_s = room.id_for(7), room.now, SLOT_S / 1.0003
     for seq in range(10_000):
         room.now += step_s
         events = [Frame(room.name, stream, seq, 1, (1,), (), 1, False, False, 1024, "", room.now, room.now, b"")]

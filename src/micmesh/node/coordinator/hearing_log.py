@@ -79,7 +79,8 @@ class HearingLog:
             self._blind_slot = max(self._blind_slot, window.start + REFRESH_SLOTS)
         self._sketches = Counter({it: n for it, n in self._sketches.items() if 0 < it - window.start < KEPT_SKETCHES})
         first = self._undetected.undecided_from(slot - REFRESH_SLOTS)
-        news = _with_lone_sound(finder.news) if slot - 1 in self._seen else finder.news
+        is_seen = self._seen.overlap(slot - REFRESH_SLOTS, slot)  # a phone's last sketch often comes after the look
+        news = _with_lone_sound(finder.news) if is_seen else finder.news
         self._note(news, finder.places, streams, self._undetected)
         stop = min(self._undetected.undecided_from(slot), slot)
         if first < min(stop, self._blind_slot + WINDOW_SLOTS) and not news.speech:
