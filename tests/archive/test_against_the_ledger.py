@@ -127,6 +127,6 @@ def test_a_runs_copy_is_whole_only_if_its_room_track_is(tmp_path: Path, has_a_ho
         if has_a_hole:
             lose(room, 5, 8, only_the_track=True)
         write_copy(tmp_path / "archive", "stubbed", memory.read_back("stubbed"))
-        write_orders(tmp_path / "archive", "stubbed", asyncio.run(MemoryServers(memory).orders("stubbed")).ledger)
+        write_orders(tmp_path / "archive", "stubbed", memory.orders("stubbed"))
     status = main(["archive", "export", str(tmp_path), "stubbed", "--out", str(tmp_path / "out"), "--streams-only"])
     assert status == has_a_hole != json.loads((tmp_path / "out/export.json").read_text())["whole"]

@@ -26,6 +26,7 @@ from micmesh.gateway.terms import Names
 from micmesh.gateway.versions import Unsaved
 from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.orders.erasing import Sought
 from micmesh.orders.facts import ROOM, Erase, Extent
 from micmesh.orders.ledger import Ledger
 from micmesh.protocol.messages import Frontier
@@ -313,9 +314,10 @@ def test_a_search_for_a_talkers_speech_reads_what_the_dates_withhold(servers: Se
     """It takes what it is not given for their speech, which is then erased from every stream."""
     asyncio.run(store(servers, meeting("fir", began_at := time.time() - 80).requests))
     reader, span = ArchiveReader(servers.urls, TOKEN, None), Span(began_at, began_at + 20)
-    found = asyncio.run(reader.speech("fir", ROOM, span, ["2"]))
+    sought = Sought(["2"], is_an_order=True)
+    found = asyncio.run(reader.speech("fir", ROOM, span, sought))
     asyncio.run(Archivist(servers.urls, TOKEN).retain("fir", 1))
-    assert asyncio.run(frames_in(servers)) == 0 and asyncio.run(reader.speech("fir", ROOM, span, ["2"])) == found
+    assert asyncio.run(frames_in(servers)) == 0 and asyncio.run(reader.speech("fir", ROOM, span, sought)) == found
 
 
 def test_what_a_gateway_dates_before_sound_that_has_expired_is_served_and_saved() -> None:
