@@ -26,6 +26,7 @@ Sound alone cannot settle those with certainty. A phone that alone hears speech 
 But 2 s is no bound: it comes from comparing whole seconds. Shorter segments would decide sooner and err more often, and a phone's motion sensor would show it lifted before it reached the door. Neither was tried.
 
 **Test.** `tests/bridge/test_mishaps.py`, with a strict expected failure for the first seconds, and `test_absent_phones.py`.
+Withholding also takes the backlog of phones that stayed, if too few come back to show that. It was served before, and the cases `served` of `tests/phones/test_backlogs.py` are strict expected failures for it.
 
 **Rerun.** No second had the voice from outside, and the phone was out within 2 s. One second of 45 was missing, when another phone was too late on the busy machine.
 With three of five carried out together, those three were out in 2 s, two seconds had their voice, and none of the meeting's later speech was missing.

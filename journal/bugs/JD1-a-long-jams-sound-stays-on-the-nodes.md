@@ -9,6 +9,8 @@ Found by: a test on virtual time
 **Cause.** [The reconciler](../one-reconciler.md) has the whole jam looked at a second time, and the nodes keep its sound until then.
 
 **Test.** `test_a_talker_who_begins_in_a_jam_is_fetched_whole[140-0]` in `tests/gateway/test_blind_rooms.py` is an expected failure.
+So are the old times of two more: `test_audio_that_has_left_every_nodes_memory_comes_from_their_disks[0]` in `test_outages.py`, whose disks are empty up to 20 s later,
+and `test_speech_all_through_a_long_outage_is_fetched[110-0]` in `test_sound_before_a_time_base.py`, where an outage's speech is no longer in a stream within 24 s.
 
 **Where the time goes.** In the test's room, looked at every 5 s after the jam:
 

@@ -106,8 +106,14 @@ def moments_missing(room: StubbedRoom) -> int:
     return sum(max(round((later - earlier) / SLOT_S) - 1, 0) for earlier, later in pairwise(times))
 
 
+_JD1 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="JD1: nodes keep what no tracker has looked at")
+
+
 @pytest.mark.slow
-def test_audio_that_has_left_every_nodes_memory_comes_from_their_disks(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("looking_s", [20, pytest.param(0, marks=_JD1)])
+def test_audio_that_has_left_every_nodes_memory_comes_from_their_disks(
+    looking_s: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
     monkeypatch.setattr(capture_buffer, "KEPT_SLOTS", 60)
     monkeypatch.setattr(spool, "_RELEASE_AFTER_S", 1)
     with StubbedRoom(nodes=4) as room:
@@ -119,7 +125,7 @@ def test_audio_that_has_left_every_nodes_memory_comes_from_their_disks(monkeypat
         room.run(5)
         room.run(3)
         assert room.recovery_s(room.now - 2) < 1
-        room.run(20)  # the coordinator has rebooted too, so a second tracker must go through all that time
+        room.run(looking_s)  # the coordinator has rebooted too, so a second tracker must go through all that time
         assert not spooled(room)
         assert not any(frame.lost for frame, _ in room.frames)
         assert_all_is_saved(room)

@@ -114,6 +114,16 @@ def assert_saved_in_time(phones, start_s, stop_s):
         assert all(abs(it.lag(at_s) - it.lag(start_s)) < 0.01 * RATE_HZ for at_s in range(start_s, stop_s))
 
 
+_UNPROVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="ED2: nothing shows that those phones stayed")
+saved_and_served = pytest.mark.parametrize(
+    "assert_kept",
+    [
+        pytest.param(assert_saved_in_time, id="saved"),
+        pytest.param(assert_whole_and_in_time, id="served", marks=_UNPROVED),
+    ],
+)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 @asynchronous
 async def test_an_outage_of_the_network_or_the_bridge_loses_nothing(room, restarts):
@@ -260,8 +270,9 @@ async def test_a_stall_that_loses_samples_in_an_outage_costs_only_those(room, st
 
 
 @pytest.mark.parametrize(("sooner_s", "restarts"), [(0, False), (3, False), (0, True), (3, True)])
+@saved_and_served
 @asynchronous
-async def test_a_phone_that_was_carried_out_in_an_outage_gives_nothing_of_that(room, sooner_s, restarts):
+async def test_a_phone_that_was_carried_out_in_an_outage_gives_nothing_of_that(room, assert_kept, sooner_s, restarts):
     (absent := room.phones[0]).sound = carried_out(0, 7).sound
     await room.run_until(5)
     await room.run_until(19 - sooner_s, away=room.phones)
@@ -269,7 +280,7 @@ async def test_a_phone_that_was_carried_out_in_an_outage_gives_nothing_of_that(r
         room.start_a_bridge()
     await room.run_until(19, away=room.phones[1:])
     await room.run_until(28)
-    assert_saved_in_time(room.phones[1:], 2, 27)
+    assert_kept(room.phones[1:], 2, 27)
     assert_whole_and_in_time(room.phones[1:], 2, 3)
     assert_whole_and_in_time(room.phones[1:], 22, 27)
     assert np.isnan(served(absent, 7, 28)).all()
@@ -311,12 +322,13 @@ async def test_nor_do_two_that_left_together_and_come_back_first(room):
     assert all(np.isnan(it.between(6, 28)).all() for it in room.phones[:2])
 
 
+@saved_and_served
 @asynchronous
-async def test_a_phone_that_never_comes_back_costs_the_others_no_sound(room):
+async def test_a_phone_that_never_comes_back_costs_the_others_no_sound(room, assert_kept):
     await room.run_until(5)
     await room.run_until(12, away=room.phones)
     await room.run_until(30, away=room.phones[:1])
-    assert_saved_in_time(room.phones[1:], 2, 29)
+    assert_kept(room.phones[1:], 2, 29)
     assert_whole_and_in_time(room.phones[1:], 2, 3)
     assert_whole_and_in_time(room.phones[1:], 14, 29)
 
@@ -354,24 +366,26 @@ async def test_most_phones_that_left_together_are_not_served(room, restarts, las
         assert_saved_in_time(room.phones[3:], 7, 16)
 
 
+@saved_and_served
 @asynchronous
-async def test_half_of_the_phones_are_not_awaited_for_long(room):
+async def test_half_of_the_phones_are_not_awaited_for_long(room, assert_kept):
     await room.run_until(5)
     await room.run_until(9, away=room.phones)
     await room.run_until(23, away=room.phones[:2])
-    assert_saved_in_time(room.phones[2:], 2, 22)
+    assert_kept(room.phones[2:], 2, 22)
     assert_whole_and_in_time(room.phones[2:], 2, 3)
     assert_whole_and_in_time(room.phones[2:], 11, 22)
 
 
+@saved_and_served
 @asynchronous
-async def test_a_new_bridge_does_not_wait_long_for_phones_that_had_left(room):
+async def test_a_new_bridge_does_not_wait_long_for_phones_that_had_left(room, assert_kept):
     await room.run_until(5)
     await room.run_until(8, away=room.phones[:2])
     await room.run_until(12, away=room.phones)
     room.start_a_bridge()
     await room.run_until(30, away=room.phones[:2])
-    assert_saved_in_time(room.phones[2:], 2, 29)
+    assert_kept(room.phones[2:], 2, 29)
     assert_whole_and_in_time(room.phones[2:], 2, 6)
     assert_whole_and_in_time(room.phones[2:], 14, 29)
 
@@ -387,15 +401,16 @@ async def test_two_that_left_together_and_come_back_long_before_the_rest_give_no
     assert all(np.isnan(served(it, 6, 12)).all() for it in room.phones[:2])
 
 
+@saved_and_served
 @asynchronous
-async def test_a_room_of_two_phones_that_come_back_far_apart_loses_nothing(room):
+async def test_a_room_of_two_phones_that_come_back_far_apart_loses_nothing(room, assert_kept):
     for it in room.phones[2:]:
         it.device.unseat()
     await room.run_until(5, away=room.phones[2:])
     await room.run_until(10, away=room.phones)
     await room.run_until(24, away=room.phones[1:])
     await room.run_until(31, away=room.phones[2:])
-    assert_saved_in_time(room.phones[:1], 2, 29)
+    assert_kept(room.phones[:1], 2, 29)
     assert_whole_and_in_time(room.phones[:1], 2, 3)
     assert_whole_and_in_time(room.phones[:1], 12, 29)
 
