@@ -6,8 +6,11 @@ from typing import Any
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from micmesh.events import End, Frame, Saved
+from micmesh.lab.check.damage import Damage
+from micmesh.lab.check.run import Run
 from tests.check.made_up import STARTED_AT, Draft, MadeUpRun, drafts, fault, small_room
 from tests.check.test_broken_promises import LATE, renumbered, room, stream
 
@@ -248,3 +251,14 @@ def test_only_the_leaders_fault_explains_a_takeover(change: dict[str, Any], is_a
     frames = named("0", stream()[:SEAM]) + named("1", stream(0)[SEAM:], epoch=2)
     run = MadeUpRun(room(), frames, [KILL | change], other_events=[link("1", "0")], ends=False)
     assert ("order_takeover" not in run.report(tmp_path)["broken"]) == is_a_cause
+
+
+@pytest.mark.parametrize(
+    ("targets", "is_excused"),
+    [(["standby"], False), (["standby", "standby"], False), (["gateway"], False), (["standby", "gateway"], True)],
+)
+def test_saving_is_excused_only_if_both_gateways_are_out(targets: list[str], is_excused: bool, tmp_path: Path) -> None:
+    faults = [fault(1 + index, None, "pause", target) for index, target in enumerate(targets)]
+    run = Run.load(MadeUpRun(room(), stream(), faults).write(tmp_path))
+    damage = Damage(run, replace(room().room, standby_gateway=True))
+    assert (damage.can_archive, damage.can_save) == (not is_excused, not is_excused)

@@ -12,7 +12,6 @@ _BOOT_S = 2.0  # before a restarted node knows what time it is
 _OLD_DISK_S = 21.0  # an old disk is a copy from 20 s earlier, and copies are made once a second
 _UNKEPT_S = 1.0  # a frame may go this long without two keepers
 _KEEPER_S = 2.0  # a node that synced a frame this recently is a keeper
-_GATEWAYS = "gateway", "standby"
 
 
 class Damage:
@@ -25,14 +24,16 @@ class Damage:
     @property
     def can_archive(self) -> bool:
         """Whether a gateway and two of the archive's three servers were up when the sound ended."""
-        gateways_down = sum(fault.target in _GATEWAYS and fault.stops_process for fault in self._at_the_end)
+        stops = [fault.target for fault in self._at_the_end if fault.stops_process]
+        gateways_down = stops.count("gateway") + ("standby" in stops)  # however often the one standby was struck
         servers_down = {server for fault in self._at_the_end for server in fault.servers}
         return gateways_down <= self._room.standby_gateway and len(servers_down) <= 1
 
     @property
     def can_save(self) -> bool:
         """Whether that gateway could also reach two nodes."""
-        gateways_out = sum(fault.hits_gateway or fault.target == "standby" for fault in self._at_the_end)
+        gateways_out = sum(fault.hits_gateway for fault in self._at_the_end)
+        gateways_out += any(fault.target == "standby" for fault in self._at_the_end)
         nodes_out = {node for fault in self._at_the_end for node in fault.nodes}
         return self.can_archive and gateways_out <= self._room.standby_gateway and len(nodes_out) < self._room.nodes - 1
 

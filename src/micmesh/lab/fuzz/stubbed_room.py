@@ -14,6 +14,7 @@ from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.node import Node
 from micmesh.node.settings import NodeSettings
+from micmesh.protocol.station import Effect, Note
 
 
 class StubbedRoom(ExitStack):
@@ -33,12 +34,14 @@ class StubbedRoom(ExitStack):
         super().__init__()
         self.frames: list[tuple[Frame, float]] = []
         self.notices: list[tuple[Event, float]] = []
+        self.terms_of_twins: set[int] = set()  # that a gateway began as the last leader's twin
         room = Room(name="stubbed", nodes=nodes, standby_gateway=standby_gateway, **room_keys)
         scenario = Scenario(seed=seed, duration_s=10**6, radio=Radio(loss=loss, wifi=wifi), room_tables=(room,))
         self._room = VirtualRoom(scenario, room, _make_node, ZigzagMicrophone, self._receive)
         self.world, self._name = self._room.world, room.name
         self.cast = [ScriptedTalker(-math.inf, math.inf, math.inf)] * talkers
         self.world.cpu_s = self.enter_context(stubbed_sound(self.cast, lambda: self.world.now_s)).read_s
+        self.world.before_effect.append(self._note_a_twin)
         self.world.run_until(0)
 
     @property
@@ -77,6 +80,10 @@ class StubbedRoom(ExitStack):
             covered_to = frame.captured_at
             good_from = covered_to if frame.degraded or frame.late else good_from
         return math.inf
+
+    def _note_a_twin(self, _: int, effect: Effect) -> None:
+        if isinstance(effect, Note) and effect.kind == "twin":
+            self.terms_of_twins.add(self.gateway.term)
 
     def _receive(self, event: Event, at: float) -> None:
         if isinstance(event, Frame):
