@@ -432,7 +432,7 @@ paths:
   /v1/rooms/{room}/outputs/{source}.ogg:
     parameters:
       - *room
-      - &source { name: source, in: path, required: true, description: "`mix`, `talker-N` or `channel-N`, perhaps followed by `-clear`, `-ungated` or both.", schema: { type: string } }
+      - &source { name: source, in: path, required: true, description: "`mix`, `talker-N`, `channel-N` or `others`, perhaps followed by `-clear`, `-ungated` or both.", schema: { type: string } }
     get:
       summary: A source as endless Ogg/Opus.
       responses: { "200": { description: The stream., content: { audio/ogg: {} } }, default: *refused }
