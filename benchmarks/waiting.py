@@ -43,9 +43,9 @@ def measure(fault: str, seed: int) -> Counter[str]:
         for slot in (it for it in (sound.slot - 1, sound.slot) if it in buffer.slots and buffer.slots[it].signals):
             heard_at.setdefault(slot, room.now)
 
-    def pushing(playout: StreamPlayout, version: Version) -> bool:
+    def pushing(playout: StreamPlayout, version: Version, now_s: float) -> bool:
         chosen_at.setdefault((playout.stream, version.slot), room.now)
-        return push(playout, version)
+        return push(playout, version, now_s)
 
     def taking(playout: StreamPlayout, now_s: float) -> Version | None:
         before_s = playout.published_at_s

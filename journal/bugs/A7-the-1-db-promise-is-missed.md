@@ -45,7 +45,7 @@ Letting such a voiceprint doubt saved no miss. At shorter odds it saved 22, all 
 **Test.** `tests/node/test_guessing_head.py::test_a_stream_carries_its_microphone_while_its_person_speaks_at_another_track`, `tests/dsp/test_choice.py`, `tests/node/test_spent_streams.py`,
 and `tests/dsp/test_tracker.py::test_a_track_leaps_to_another_place_only_once_that_has_been_heard_twice`.
 `tests/audit/test_changed_seats.py::test_the_same_recording_keeps_the_1_db_promise_as_twins_and_as_one_person_who_changes_seats` (an expected failure): one recording has 0 misses as twins, and 27 as one person, where it had 85.
-Two tests of `tests/dsp/test_choice.py` keep the hand rules' bounds on silence, and have expected failures. A voice 20 dB over the person's is muted at a risk of 20%, and in a stream that has said nothing, one 12 dB over at 6% and at 30%.
+Two tests of `tests/dsp/test_choice.py` keep the hand rules' bounds on silence. Four of their cases were expected failures until [DB3](DB3-muted-for-purity.md).
 
 **Cost.** [The paired rooms](../fixes.md#the-second-batch) have the figures.
 
@@ -58,3 +58,5 @@ The pauses were [taken back](../replaced/paused-streams.md#taken-back), and the 
 
 **Now** [one learned choice](../one-learned-choice.md) replaces all those rules, and [a stream that is spent ends](../spent-streams.md). In 27 fresh rooms it missed 132 times against 1,101, which is 1 frame in 600.
 By the checker, 87 of those are of identity, 28 the filter's and 17 silenced. In replays most are the first words from another track, or from none. The long runs that are left come of a jam under loudspeakers, whose fallbacks no head counts, and of first words that were another's.
+
+**Since then** [a stream's sound is counted where it is published](../the-purse.md). That page ends with the misses that are left, by kind.

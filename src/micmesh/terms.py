@@ -7,6 +7,7 @@ TICK = 1 << 10  # the rest is random
 # One of these begins the count in a stream's id. A count has no leading zero of its own.
 OWN_CLOCK = "0"
 CHECKED_CLOCK = "90000"  # too high to be a count of version 0.4, and without the 0 that its clients doubt
+AFTER_A_REST = "0"  # may follow either
 _LAST_BELIEVED = 3 * 2**51  # in the year 2174, which leaves room for later ones below 2**53
 
 
@@ -24,6 +25,15 @@ def has_its_own_clock(stream: str) -> bool:
     """
     count = [*stream.split("-"), "", "", ""][3]
     return not count.startswith(CHECKED_CLOCK)
+
+
+def follows_a_rest(stream: str) -> bool:
+    """Returns whether its talker's last stream was spent, and the time since then is in no stream of theirs by intent.
+
+    Any other gap between two streams of one plan id is sound that has yet to be saved.
+    """
+    count = [*stream.split("-"), "", "", ""][3]
+    return count.startswith((OWN_CLOCK + AFTER_A_REST, CHECKED_CLOCK + AFTER_A_REST))
 
 
 def began_at(term: int) -> float:

@@ -1,5 +1,7 @@
 """The moments that go with an erased talker."""
 
+import pytest
+
 from micmesh.archive.moments import Speech, SpeechFinder
 from micmesh.events import RATE_HZ, End, Frame, SameTalker
 
@@ -38,6 +40,21 @@ def test_what_others_say_after_the_end_of_the_talkers_stream_is_kept() -> None:
     assert speech("." * 14, "." * 12, ends=End("aspen", "1-0", 11)).moments == [(14, 20)]
     assert speech("." * 14, "." * 12 + "_", ends=End("aspen", "1-0", 12)).moments == [(12, 20)]
     assert speech("." * 14, "." * 12, " " * 12 + "__", ends=End("aspen", "1-0", 11)).moments == [(12, 20)]
+
+
+@pytest.mark.parametrize(
+    ("count", "is_whole", "moments"),
+    [("9000001", True, []), ("001", True, []), ("900001", True, [(5, 15)]), ("9000001", False, [(5, 15)])],
+    ids=["a rest", "a rest under its own clock", "a hole", "a rest after an unsaved end"],
+)
+def test_what_others_say_while_a_spent_talker_rests_is_kept(count: str, is_whole: bool, moments: list) -> None:
+    finder, spent, later = SpeechFinder(), "1-a-x-90000", f"1-a-x-{count}"
+    for stream, seconds in ("2", range(20)), (spent, range(5)), (later, range(15, 20)):
+        for seq, at in enumerate(seconds):
+            labels = stream, seq, 1, (0,), (), 0, False, False, RATE_HZ, ""
+            finder.receive(Frame("aspen", *labels, at, at, active=float(stream == "2")))
+    finder.end(End("aspen", spent, 4 if is_whole else 5))
+    assert finder.speech_of([spent, later], 0, 20).moments == moments
 
 
 def test_a_word_of_another_between_two_holes_is_no_speech_of_the_talkers() -> None:

@@ -11,17 +11,13 @@ OWN_VOICE, ANOTHER_VOICE = [0.02, 0.8, 0.2], [1e-3, 1e-3, 1.0]  # the errors of 
 
 
 class Stream:
-    def __init__(self, spoken_frames=100, caution=1.0, age=0):
-        self._age = age
+    def __init__(self, spoken_frames=100, caution=1.0):
         self._ledger, self._prices = np.zeros(1, LEDGER), Prices(caution=caution)
         for _ in range(spoken_frames):
             assert self.send([1e-5, 0.9, 1], OWN_VOICE).option == FILTERED
 
     def send(self, chances, errors, level=1.0, is_judged=True, is_waiting=False) -> Verdict:
-        row = chances, np.log(errors), is_judged, level, level, self._age, True, is_waiting
-        return self.judge(row)
-
-    def judge(self, row) -> Verdict:
+        row = chances, np.log(errors), is_judged, level, is_waiting
         return verdicts_on(Outlooks(*(np.array([field]) for field in row)), self._ledger, self._prices)[0]
 
     def hears_another(self, risk, level=1.0) -> Verdict:
@@ -35,21 +31,15 @@ def test_a_frame_at_a_high_risk_is_never_silence_however_loud_and_however_much_h
     assert {stream.hears_another(0.51, level).option for _ in range(300)} == {PASSTHROUGH}
 
 
-_A7 = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A7: a loud voice is muted at a risk of up to a half"
-)
-
-
-@pytest.mark.parametrize("level", [0.01, 1, 16, pytest.param(100, marks=_A7)])
+@pytest.mark.parametrize("level", [0.01, 1, 16, 100])
 @pytest.mark.parametrize("spoken_frames", [40, 1000])
 def test_no_other_voice_makes_a_stream_take_a_risk_of_one_in_five(level, spoken_frames):
     assert Stream(spoken_frames).hears_another(0.2, level).option == PASSTHROUGH
 
 
 @pytest.mark.parametrize("risk", [0.06, 0.3])
-@pytest.mark.parametrize("age", [1000, pytest.param(0, marks=_A7)], ids=["an old stream", "a new stream"])
-def test_a_head_that_has_not_heard_its_person_does_not_mute_a_loud_frame_at_a_risk(risk, age):
-    stream = Stream(0, age=age)
+def test_a_head_that_has_not_heard_its_person_does_not_mute_a_loud_frame_at_a_risk(risk):
+    stream = Stream(0)
     for _ in range(20):
         stream.hears_another(1e-7)
     assert stream.hears_another(risk, level=16).option == PASSTHROUGH
@@ -70,47 +60,16 @@ def test_a_small_risk_opens_a_stream_only_if_little_sound_would_come_in():
     assert [Stream().hears_another(0.015, level).option for level in (0.02, 20)] == [PASSTHROUGH, SILENCE]
 
 
-def test_a_stream_that_has_let_in_much_other_sound_takes_more_risk_to_keep_the_next_out():
-    stream = Stream()
-    options = [stream.hears_another(0.03).option for _ in range(300)]
-    assert (options[0], options[-1]) == (PASSTHROUGH, SILENCE)
+@pytest.mark.parametrize(("risk", "level"), [(0.026, 1), (0.026, 1000), (0.06, 25), (0.16, 100)])
+@pytest.mark.parametrize("spoken_frames", [0, 10, 1000])
+def test_what_a_stream_has_let_in_never_makes_it_take_a_risk(spoken_frames, risk, level):
+    stream = Stream(spoken_frames)
+    assert {stream.hears_another(risk, level).option for _ in range(300)} == {PASSTHROUGH}
 
 
-def test_a_stream_that_has_said_little_lets_in_less():
-    def frames_let_in(stream):
-        return sum(stream.hears_another(0.05).option == PASSTHROUGH for _ in range(300))
-
-    assert frames_let_in(Stream(10)) < frames_let_in(Stream(1000)) / 10
-
-
-@pytest.mark.parametrize("level", [3, 30])
-@pytest.mark.parametrize("risk", [0.1, 0.3, 0.7])
-def test_a_stream_is_spent_within_seconds_of_a_risk_that_it_cannot_afford_to_cover(risk, level):
-    stream = Stream(20)
-    verdicts = [stream.hears_another(risk, level) for _ in range(30)]
-    assert verdicts[-1].is_spent
-
-
-@pytest.mark.parametrize("risk", [0.05, 0.1, 0.3])
-def test_it_is_spent_before_other_sound_outweighs_its_own(risk):
-    stream = Stream(20)
-    first = next(verdict for _ in range(300) if (verdict := stream.hears_another(risk, 3)).is_spent)
-    assert not first.is_mixed
-
-
-def test_it_is_so_though_its_person_may_be_speaking_and_so_it_bears_no_burden():
-    stream = Stream()
-    verdicts = [stream.send([0.6, 0.6, 0.99], ANOTHER_VOICE) for _ in range(200)]
-    assert any(verdict.is_spent and not verdict.is_mixed for verdict in verdicts)
-
-
-@pytest.mark.parametrize(("spoken_frames", "age"), [(1000, 0), (0, 1000)], ids=["its old head", "a new head"])
-def test_a_stream_that_has_said_much_covers_a_risk_of_six_in_a_hundred(spoken_frames, age):
-    assert Stream(spoken_frames, age=age).hears_another(0.06, level=4).option == PASSTHROUGH
-
-
-def test_a_stream_that_had_to_let_in_more_than_its_own_is_mixed():
-    assert Stream(20).hears_another(0.7, 100).is_mixed
+@pytest.mark.parametrize("spoken_frames", [1000, 0], ids=["its old head", "a new head"])
+def test_a_stream_that_has_said_much_covers_a_risk_of_six_in_a_hundred(spoken_frames):
+    assert Stream(spoken_frames).hears_another(0.06, level=4).option == PASSTHROUGH
 
 
 @pytest.mark.parametrize(("spoken_frames", "risk", "level"), [(20, 1e-3, 30), (20, 0.3, 0.01), (1000, 0.3, 3)])
@@ -128,21 +87,6 @@ def test_a_stream_that_waits_does_not_cover_the_newcomer_in_its_seat_for_long(is
     assert verdicts[-1].is_spent == is_spent
 
 
-def test_a_new_head_does_not_take_an_old_stream_for_one_that_has_said_nothing():
-    def is_spent(age):
-        stream = Stream(0, age=age)
-        return any(stream.hears_another(0.3).is_spent for _ in range(30))
-
-    assert (is_spent(0), is_spent(1000)) == (True, False)
-
-
-def test_a_new_head_that_has_yet_to_hear_the_person_does_not_take_a_quiet_frame_for_their_level():
-    stream = Stream(0)
-    for energy in [1.0] * 10 + [1e-4] * 10:  # such a head's levels are all 1
-        row = [0.6] * 3, np.log(ANOTHER_VOICE), True, 1.0, energy, 1000, False, False
-        assert not stream.judge(row).is_spent
-
-
 def test_a_frame_that_the_filter_could_not_judge_is_never_filtered():
     assert Stream().send([0, 0.9, 1], OWN_VOICE, is_judged=False).option == PASSTHROUGH
     assert Stream().send([0, 1e-4, 1e-4], OWN_VOICE, is_judged=False).option == SILENCE
@@ -157,5 +101,5 @@ def test_even_with_no_caution_a_lone_microphone_is_not_muted_while_its_person_ma
 
 
 @pytest.mark.parametrize("level", [9, 25])
-def test_a_voice_that_is_far_louder_than_a_short_turn_is_muted_at_once_at_a_risk_of_three_in_a_hundred(level):
-    assert Stream(40).hears_another(0.03, level).option == SILENCE
+def test_a_voice_that_is_far_louder_than_a_short_turn_is_muted_at_once_at_a_risk_of_two_in_a_hundred(level):
+    assert Stream(40).hears_another(0.02, level).option == SILENCE

@@ -44,10 +44,10 @@ def waits_for_the_lease(room: StubbedRoom, counts_fallbacks: bool = True) -> Ite
     push, got_at = StreamPlayout._push, {frame.stream: at for frame, at in room.frames}
     step, dropped_at = StreamPlayout.step, dict[tuple[str, int], float]()
 
-    def pushing(playout: StreamPlayout, version: Any) -> bool:
+    def pushing(playout: StreamPlayout, version: Any, now_s: float) -> bool:
         key = playout.stream, playout._next.seq
         chosen_at[key] = chosen_at.get(key, room.now) + room.now - dropped_at.pop(key, room.now)
-        return push(playout, version)
+        return push(playout, version, now_s)
 
     def stepping(playout: StreamPlayout, now_s: float, sound_ends_s: float) -> float:
         if playout._is_overdue(now_s) and not counts_fallbacks:

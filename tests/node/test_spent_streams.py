@@ -15,7 +15,7 @@ from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import EndRequest, GuessReport, Signal
-from micmesh.protocol.plan import Group, Plan
+from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.snapshots import Snapshots
 from tests.dsp import toy_room
@@ -46,15 +46,11 @@ def streams_asked_to_end(groups: list[Group], guesses: Guesses, others_gain: flo
     return {report.stream for report in head.take_voice_reports() if isinstance(report, EndRequest)}
 
 
-@pytest.mark.parametrize(("may_be_hers", "others_gain", "ends"), [(True, 8, True), (True, 1, False), (False, 8, False)])
-def test_a_head_asks_to_end_a_stream_whose_person_may_be_a_voice_that_would_fill_it(
-    may_be_hers: bool, others_gain: float, ends: bool
-) -> None:
+def test_a_head_leaves_the_end_of_a_stream_that_a_loud_voice_would_fill_to_its_gateway() -> None:
     room = three_people()
-    anns, groups = room.streams[1], groups_of(room)
-    if may_be_hers:
-        room.talk({2: ANN}, 1)
-    assert (anns in streams_asked_to_end(groups, room.talkers.guesses, others_gain)) == ends
+    groups = groups_of(room)
+    room.talk({2: ANN}, 1)
+    assert not streams_asked_to_end(groups, room.talkers.guesses, 8)
 
 
 def a_leaver_and_a_newcomer() -> Room:
@@ -67,7 +63,7 @@ def a_leaver_and_a_newcomer() -> Room:
     return room
 
 
-def test_a_head_asks_to_end_a_waiting_stream_too(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_head_asks_to_end_a_waiting_stream(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("micmesh.dsp.guard.judge.are_spent", lambda ledgers, _: np.ones(len(ledgers), bool))
     room = a_leaver_and_a_newcomer()
     groups = [*groups_of(room), Group(SECOND, 0, (NODES - 1,), 0, track=20, waits_at=2)]
@@ -84,9 +80,12 @@ def test_a_waiting_stream_ends_while_the_newcomer_speaks_and_its_talker_is_linke
     assert [*room.talkers.links] == [(room.streams[3], SECOND)]
 
 
-@pytest.mark.parametrize(("slots", "is_its_head", "ends"), [(70, True, False), (110, False, False), (110, True, True)])
-def test_the_coordinator_ends_a_silent_talkers_stream_at_its_heads_word(
-    slots: int, is_its_head: bool, ends: bool
+@pytest.mark.parametrize(
+    ("slots", "asker", "ends"),
+    [(70, "head", False), (70, "gateway", False), (110, "other", False), (110, "head", True), (110, "gateway", True)],
+)
+def test_the_coordinator_ends_a_silent_talkers_stream_at_its_heads_or_its_gateways_word(
+    slots: int, asker: str, ends: bool
 ) -> None:
     link, room = BareLink(ME), ToyRoom(9)
     room.talk(0.5, 5.5, SEAT)
@@ -96,7 +95,8 @@ def test_the_coordinator_ends_a_silent_talkers_stream_at_its_heads_word(
         hear(coordinator, room, slot)
     (group,) = plans.newest.published
     request = EndRequest(group.track, group.stream, False)
-    coordinator.receive(Heard(group.head + (not is_its_head), request, slots * SLOT_S))
+    sender = {"head": group.head, "other": group.head + 1, "gateway": GATEWAY_ID}[asker]
+    coordinator.receive(Heard(sender, request, slots * SLOT_S))
     hear(coordinator, room, slots)
     assert (group.stream in plans.newest.ended) == ends
 

@@ -16,6 +16,7 @@ from micmesh.gate import faded_percent
 from micmesh.orders.erasing import AFTER_S, BEFORE_S, Sought
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.talkers import Run, run_of
+from micmesh.terms import follows_a_rest
 
 _MAY_SPEAK = 0.1  # of a frame's `active`; journal/erasure.md has what this and the margins cost and save
 _UNJUDGED = 0.5  # exactly this says that nobody knows
@@ -138,16 +139,20 @@ class SpeechFinder:
         unsaved = Moments((one[1], other[0]) for one, other in pairwise([(start, start), *saved, (stop, stop)]))
         found, tracks = list(unsaved.spans), defaultdict[int, list[Moment]](list)
         whole_until, succeeded = set[float](), {it.earlier for it in links.values()}
+        rested_until = set[float]()
         for stream in self._frames.keys() & set(streams):
             frames = self._frames[stream]
             seq, first, last, *_ = min(frames)
             found.append((first - (seq + self._unsaved_before(stream, links)) * (last - first), first))
             if stream not in succeeded:
                 whole_until.update(it[2] for it in frames if it[0] == self._last_seqs.get(stream))
+            if follows_a_rest(stream):
+                rested_until.add(first)
             tracks[plan_id_of(stream)] += [it[1:3] for it in frames]
         tails = list[Moment]()
         for track in (Moments(times, _SAME_TIME_S).spans for times in tracks.values()):
-            found += [(one[1], other[0]) for one, other in pairwise(track)]
+            gaps = ((one[1], other[0]) for one, other in pairwise(track))
+            found += [gap for gap in gaps if not (gap[0] in whole_until and gap[1] in rested_until)]
             last = track[-1][1]
             saving_stops = min((first for first, until in unsaved.spans if until > last), default=stop)
             tails += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S and last not in whole_until else []

@@ -7,7 +7,7 @@ forgotten the last one. A term's epochs count on in ticks, far slower than time 
 from collections.abc import Iterable
 
 from micmesh.orders.takes import UNORDERED, label_of, take_for, take_of
-from micmesh.terms import CHECKED_CLOCK, OWN_CLOCK, TICK, TICKS_PER_S
+from micmesh.terms import AFTER_A_REST, CHECKED_CLOCK, OWN_CLOCK, TICK, TICKS_PER_S
 
 _EPOCHS_UNHEARD_OF = 1024  # far more than a gateway can use after its last announcement
 _REMEMBERED = 1024  # planned streams
@@ -52,10 +52,11 @@ class Names:
         take = take_of(stream)
         return bool(take) and take == take_for(self.term, label_of(take))
 
-    def open(self, plan_id: int, label: str) -> str:
+    def open(self, plan_id: int, label: str, follows_a_rest: bool = False) -> str:
         """The id of a new live stream for that group. If the group had another, the plans get new epochs."""
-        if self._streams.pop(plan_id, None) or len(self._streams) >= _REMEMBERED or label != self._label:
-            self._streams[plan_id] = self.aside(plan_id, label)
+        may_have_had_one = self._streams.pop(plan_id, None) or len(self._streams) >= _REMEMBERED
+        if may_have_had_one or label != self._label or follows_a_rest:
+            self._streams[plan_id] = self.aside(plan_id, label, follows_a_rest)
             self.renumber()
         else:
             self._streams[plan_id] = self.stream(plan_id)
@@ -63,10 +64,11 @@ class Names:
             del self._streams[next(iter(self._streams))]
         return self._streams[plan_id]
 
-    def aside(self, plan_id: int, label: str) -> str:
+    def aside(self, plan_id: int, label: str, follows_a_rest: bool = False) -> str:
         """The id of a stream that only makes up for the past, so that no group goes by it."""
         self._further += 1
-        return f"{plan_id}-{take_for(self.term, label)}-{self._mark}{self._further}"
+        marks = self._mark + AFTER_A_REST if follows_a_rest else self._mark
+        return f"{plan_id}-{take_for(self.term, label)}-{marks}{self._further}"
 
     def renumber(self, from_plan_epoch: int = 0) -> None:
         """Gives that plan and the later ones new epochs."""

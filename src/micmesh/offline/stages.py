@@ -20,6 +20,7 @@ from micmesh.dsp.mwf.estimate import Channel, Estimate
 from micmesh.dsp.mwf.network import PASSTHROUGH
 from micmesh.dsp.mwf.separator import Paths, Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
+from micmesh.dsp.purse import EMPTY, Purse
 from micmesh.dsp.speaker.embedding import trained_net
 from micmesh.dsp.tracking.health import MicrophoneFault
 from micmesh.dsp.tracking.places import PlaceFinder
@@ -67,6 +68,7 @@ class Filter:
         self._feed = DeskFeed(self._separator)
         self._judge = Judge(caution)
         self._guards: dict[int, Guard] = {}
+        self._purses: dict[int, Purse] = {}  # by stream
 
     def follow(self, cue: Cue, devices: Sequence[Samples]) -> dict[int, Heard]:
         """The frames of other blocks than those that the cue was decided from."""
@@ -94,7 +96,7 @@ class Filter:
         """Returns the frames that have sound, by stream.
 
         A file cannot mark a frame as degraded, so one that probably carries somebody else is left out. That takes the
-        filter's word: a lone microphone shows too little.
+        filter's word: a lone microphone shows too little. So is one that its talker's `Purse` cannot bear.
         """
         verdicts = self._judge.judge(view_of(cue.places, cue.guesses, estimates, self._separator))
         frames = {}
@@ -105,8 +107,15 @@ class Filter:
             # If people cannot be told apart, the one stream is everybody's. So it is a microphone, as at a head.
             verdict = Verdict(PASSTHROUGH) if cue.is_inseparable else verdicts[group.track]
             decision = self._guards[group.track].decide(estimate, verdict)
-            if decision.samples is not None and not (decision.is_degraded and estimate.outlook):
-                frames[cue.streams[group.track]] = Heard(decision.samples, group.reference)
+            if decision.samples is None or (decision.is_degraded and estimate.outlook):
+                continue
+            stream = cue.streams[group.track]
+            if estimate.outlook or cue.is_inseparable:
+                energy = float(decision.samples @ decision.samples)
+                self._purses[stream] = self._purses.get(stream, EMPTY).after(energy, verdict.turn)
+                if self._purses[stream].is_shut:
+                    continue
+            frames[stream] = Heard(decision.samples, group.reference)
         return frames
 
 

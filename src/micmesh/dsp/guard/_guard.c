@@ -6,18 +6,18 @@ enum { ACTIVE, IS_ESTIMATED, HAS_REFERENCE, IS_JUDGED, ENERGY, USUAL_ENERGY, VOI
 enum { PERIODICITY, PITCH, FIRST_COLOUR, TIMBRE_FIELDS = 12 };
 enum { IS_WAITING = 1, IS_HOLDER, MARKS = 4 };
 enum { OUTLOOK_FIELDS = 13, MARGINS = 5, FIT_FIELDS = 8, PERSON_FIELDS = 8, TRACK_FIELDS = 7, PAIR_FIELDS = 8 };
-enum { RIVALS = 5, SIGNS = 3, SIGN_RATES = 2, ACTIVITIES = 3, PAUSE_FRAMES = 12, LEVEL_FRAMES = 8, LONG_FRAMES = 1000 };
+enum { RIVALS = 5, SIGNS = 3, SIGN_RATES = 2, ACTIVITIES = 3, PAUSE_FRAMES = 12, LONG_FRAMES = 1000 };
 enum { DESCRIBED = 73, OWN_FEATURES = 98, RIVAL_FEATURES = 92, CHANCES = 3, MOST_WIDTH = 256 };
 enum { PANEL = 48 }; /* outputs whose sums stay in registers */
 static const float UNJUDGED = 0.5f, ACTIVITY_RATES[] = {0.5f, 0.12f, 0.02f}, SIGN_RATE[] = {0.35f, 0.08f};
 
 typedef struct { float weight, sums[TIMBRE_FIELDS]; } Voice;
 typedef struct {
-    float age, spoken, quiet, run, unjudged, estimated, active, energy, floor, peak;
+    float age, spoken, quiet, run, unjudged, active, energy, floor, peak;
     float signs[SIGN_RATES * SIGNS], activity[ACTIVITIES], risks[2];
     Voice voice;
 } Place;
-typedef struct { float age, spoken, quiet, settled, estimated, usual; Voice voice; } Person;
+typedef struct { float age, spoken, quiet, settled, usual; Voice voice; } Person;
 typedef struct { const float *sound, *outlook, *fit, *timbre; const bool *marks; } Heard; /* at one place */
 
 static inline float within(float value, float least, float most) { return value < least ? least : value > most ? most : value; }
@@ -64,7 +64,6 @@ static void remember_place(Place *place, Heard heard, float energy) {
     const bool speaks = place->active > 0.5f;
     place->age += 1;
     place->spoken += speaks;
-    place->estimated += speaks && heard.sound[IS_ESTIMATED] > 0;
     place->run = has_paused ? 0 : place->run + 1;
     place->quiet = speaks ? 0 : place->quiet + 1 + PAUSE_FRAMES * is_new;
     place->unjudged = is_judged ? 0 : place->unjudged + 1;
@@ -151,7 +150,6 @@ KERNEL(describe) {
     Place *places = (Place *)CHANGE(float, "Pp");
     Person *persons = (Person *)CHANGE(float, "Sq");
     float *own = RESULT(float, "SO"), *rivals = RESULT(float, "S5R"), *priors = RESULT(float, "S2"), *levels = RESULT(float, "S");
-    bool *knows_level = RESULT(bool, "S");
     const int count = N('P');
     float *described = SCRATCH(float, count * DESCRIBED), *log_levels = SCRATCH(float, count);
     int *order = SCRATCH(int, count);
@@ -192,8 +190,6 @@ KERNEL(describe) {
         }
         EACH(option, 2) priors[2 * s + option] = risk(outlooks + row * OUTLOOK_FIELDS, option);
         levels[s] = expf(log_levels[row]);
-        persons[s].estimated += places[row].active > 0.5f && sounds[row * SOUND_FIELDS + IS_ESTIMATED] > 0;
-        knows_level[s] = fmaxf(persons[s].estimated, places[row].estimated) >= LEVEL_FRAMES;
     }
 }
 

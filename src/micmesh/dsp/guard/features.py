@@ -20,7 +20,6 @@ from micmesh.dsp.primitives.units import Floats
 RIVALS = 5  # the places that have been most active of late
 _IS_WAITING, _IS_HOLDER = 1, 2  # among a place's marks
 _LONG_FRAMES = 1000
-_LEVEL_FRAMES = 8  # of speech
 _PAUSE_FRAMES = 12  # a longer silence ends a turn
 _ACTIVITY_RATES = np.array([0.5, 0.12, 0.02], np.float32)  # of three fading means
 _SIGNS = 3  # that somebody speaks at a place, even faintly: the fit to its direct path, and two of the filter's logits
@@ -32,7 +31,6 @@ _VOICE = "f4", 1 + TIMBRE_FIELDS  # fading sums: the weight, then each field
 _PLACE_MEMORY = np.dtype(
     [
         *((name, "f4") for name in ("age", "spoken", "quiet", "run", "unjudged")),  # in frames
-        ("estimated", "f4"),  # the frames of speech that this head has estimated. No others teach it a level.
         *((name, "f4") for name in ("active", "energy", "floor", "peak")),
         ("signs", "f4", (len(_SIGN_RATES), _SIGNS)),
         ("activity", "f4", len(_ACTIVITY_RATES)),
@@ -43,7 +41,6 @@ _PLACE_MEMORY = np.dtype(
 _PERSON_MEMORY = np.dtype(
     [
         *((name, "f4") for name in ("age", "spoken", "quiet", "settled")),  # in frames
-        ("estimated", "f4"),  # as of a place
         ("usual", "f4"),
         ("voice", *_VOICE),
     ]
@@ -58,7 +55,6 @@ class Inputs(NamedTuple):
     rivals: Floats  # (stream, rival, feature). The first feature is 1, or all are 0 where there is no such rival.
     priors: Floats  # (stream, 2): the filter's logits of a miss, if filtered and if silent
     levels: Floats  # the reference's energy, over its person's usual energy there
-    knows_level: NDArray[np.bool_]  # this head has estimated enough of them, or of their place, to know that energy
 
 
 class _Heard(NamedTuple):
@@ -106,7 +102,7 @@ class Features:
 
     def of(self, view: View) -> Inputs:
         """Returns the inputs for that view, which must be of the frame after the last."""
-        arranged_for = view.guesses, [Place(*place[:-1]) for place in view.places]  # but for their ages
+        arranged_for = view.guesses, [*view.places]
         if arranged_for != self._arranged_for:
             self._arranged_for = arranged_for
             self._arrange(*arranged_for)
@@ -133,7 +129,7 @@ class Features:
 @kernel("_guard")
 def _describe(
     heard: _Heard, seating: _Seating, places: Floats, persons: Floats
-) -> tuple[Floats, Floats, Floats, Floats, NDArray[np.bool_]]:
+) -> tuple[Floats, Floats, Floats, Floats]:
     """Returns `Inputs` but for its rows, and brings the memories of the places and the persons up to this frame."""
     place_memory, person_memory = places.view(_PLACE_MEMORY)[:, 0], persons.view(_PERSON_MEMORY)[:, 0]
     rows, streams, everywhere = seating.rows, np.arange(len(seating.rows)), np.arange(len(places))
@@ -159,11 +155,7 @@ def _describe(
     room = [active.sum(1).clip(0, 4), active.max(1), (active * is_holder).max(1), (is_rival & is_holder).any(1)]
     leads = (signs[rows] - np.where(is_rival[..., None], signs, -2).max(1)).clip(-4, 4)
     own = [described[rows], lives, seating.guessed_persons, voices[streams, rows], np.transpose(room), leads]
-    is_estimated_speech = (place_memory["active"] > 0.5) & (heard.sounds[:, Field.IS_ESTIMATED] > 0)
-    place_memory["estimated"] += is_estimated_speech
-    person_memory["estimated"] += is_estimated_speech[rows]
-    knows_level = np.maximum(person_memory["estimated"], place_memory["estimated"][rows]) >= _LEVEL_FRAMES
-    return np.hstack(own, dtype=np.float32), rivals, _risks(heard)[rows], np.exp(log_levels[rows]), knows_level
+    return np.hstack(own, dtype=np.float32), rivals, _risks(heard)[rows], np.exp(log_levels[rows])
 
 
 def _risks(heard: _Heard) -> Floats:

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from micmesh.dsp.guard import net
 from micmesh.dsp.guard.choice import IN_TURN, LEDGER, MISS_IF_SILENT, Outlooks, Prices, are_spent, choose, usual_errors
 from micmesh.dsp.guard.features import Features, Memory
-from micmesh.dsp.guard.view import Field, View, energies_in
+from micmesh.dsp.guard.view import Field, View
 from micmesh.dsp.mwf.estimate import Outlook
 from micmesh.dsp.mwf.network import PASSTHROUGH
 
@@ -22,7 +22,6 @@ class Verdict(NamedTuple):
     is_degraded: bool = False  # it is a passthrough that only covers that risk, and probably carries somebody else
     usual_error: float = 1.0  # that the filter leaves in a frame, over the person's usual energy
     is_spent: bool = False  # the stream is to end, as soon as its person is silent
-    is_mixed: bool = False  # most of its sound so far is probably not theirs
 
 
 class Judge:
@@ -44,12 +43,9 @@ class Judge:
             return {}
         chances = net.chances(inputs)
         log_errors = Outlook.read(view.outlooks[inputs.rows]).log_errors
-        sounds = view.sounds[inputs.rows]
-        is_judged, ages = sounds[:, Field.IS_JUDGED] > 0, np.array([place.age for place in places], np.float32)
+        is_judged = view.sounds[inputs.rows, Field.IS_JUDGED] > 0
         is_waiting = np.array([place.waits_at != 0 for place in places])
-        outlooks = Outlooks(
-            chances, log_errors, is_judged, inputs.levels, energies_in(sounds), ages, inputs.knows_level, is_waiting
-        )
+        outlooks = Outlooks(chances, log_errors, is_judged, inputs.levels, is_waiting)
         verdicts = verdicts_on(outlooks, ledgers, self._prices)
         return {place.track: verdict for place, verdict in zip(places, verdicts, strict=True)}
 
@@ -59,6 +55,5 @@ def verdicts_on(outlooks: Outlooks, ledgers: NDArray[np.void], prices: Prices) -
     options = choose(outlooks, ledgers, prices)
     turn, silent_risk = outlooks.chances[:, IN_TURN], outlooks.chances[:, MISS_IF_SILENT]
     is_degraded = (options == PASSTHROUGH) & (turn < prices.unlikely_turn)
-    is_mixed = ledgers["impurity"] > 1
-    columns = options, turn, silent_risk, is_degraded, usual_errors(ledgers), are_spent(ledgers, prices), is_mixed
+    columns = options, turn, silent_risk, is_degraded, usual_errors(ledgers), are_spent(ledgers, prices)
     return [*map(Verdict, *(column.tolist() for column in columns))]

@@ -29,7 +29,6 @@ class Place(NamedTuple):
     waits_at: int = 0  # if its person has no track: the one that they last had
     is_holder: bool = False  # its talker speaks through loudspeakers
     has_desk: bool = False
-    age: int = 0  # of its stream, in frames
 
 
 class Field(IntEnum):
@@ -81,11 +80,6 @@ def view_of(places: Sequence[Place], guesses: Guesses, estimates: Mapping[int, E
     # One block that overflows would otherwise stay in the guard's fading means for as long as the stream lives.
     tables = (np.where(np.isfinite(table), table, 0) for table in (sounds, outlooks, fits, likeness, heard))
     return View(places, guesses, *tables)
-
-
-def energies_in(sounds: Floats) -> Floats:
-    """Returns each reference's energy, or 0 where it was lost."""
-    return np.asarray(np.exp(sounds[:, Field.ENERGY]) * sounds[:, Field.HAS_REFERENCE])
 
 
 def _sound(estimate: Estimate) -> list[float]:

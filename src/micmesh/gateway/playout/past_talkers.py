@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 
+from micmesh.dsp.purse import Purse
 from micmesh.events import plan_id_of
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.stream import StreamPlayout
@@ -18,12 +19,26 @@ class PastTalkers:
         self.last: dict[int, str] = {}  # the last stream that has ended
         self.covered_until: dict[int, float] = {}  # the Unix time up to which the streams that have ended reach
         self.saved_until: dict[int, tuple[float, str]] = {}  # likewise of predecessors' streams, with the last of them
+        self.purses: dict[int, Purse] = {}  # of those last streams, as they ended
         self.of_the_last_meeting: set[int] = set()
         self._context = context
         self._playouts = playouts
         self._opened_at = -math.inf  # the latest meeting, as it last knew
         context.listening.meeting_ended.append(self._forget_talkers)
         context.listening.revised.append(self._forget_earlier_talkers)
+
+    def note_ended(self, playout: StreamPlayout) -> None:
+        """One that awaited its talker in vain has no frames, and yet its time is owed to nobody."""
+        purse = playout.published.purse
+        if not playout.is_unknown:
+            last = playout.stream
+        elif purse.is_shut and isinstance(playout.earlier, str):
+            last = playout.earlier
+        else:
+            return
+        if playout.covers_until >= self.covered_until.get(playout.plan_id, -math.inf):
+            self.purses[playout.plan_id] = purse
+        self.note_end(last, playout.covers_until)
 
     def note_end(self, stream: str, at: float) -> None:
         """If the plans name that talker again, the new stream is linked to this one, and the sound since is owed."""
@@ -32,6 +47,7 @@ class PastTalkers:
         self.covered_until[plan_id] = max(self.covered_until.get(plan_id, at), at)
         if len(self.last) > _LAST_REMEMBERED:
             del self.last[oldest := next(iter(self.last))], self.covered_until[oldest]
+            self.purses.pop(oldest, None)
 
     def note_saved(self, stream: str, until: float) -> None:
         """A predecessor ended that stream at a mute. Its talker's next is linked to it, and does not repeat it."""
@@ -45,6 +61,7 @@ class PastTalkers:
         """No stream is linked to one of an earlier meeting."""
         self.of_the_last_meeting = {*self.last, *(it.plan_id for it in self._playouts)}
         self.saved_until.clear()
+        self.purses.clear()
 
     def _forget_earlier_talkers(self) -> None:
         """It may have come by their streams after it heard of the close, or never have heard of that."""

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.purse import EMPTY, Purse
 from micmesh.events import plan_id_of
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.past_talkers import PastTalkers
@@ -28,6 +29,7 @@ class Playouts(list[StreamPlayout]):
         super().__init__()
         self.talkers = PastTalkers(context, self)
         self.last_dated: list[Position] = []  # a moment of this time base, as a predecessor dated it
+        self.inherited_purses: dict[int, Purse] = {}  # by plan id, as a predecessor announced them
         self.now_slot = 0
         self.began_s = math.inf  # when the gateway began to play out, or last set out to fetch a stream again
         self._context = context
@@ -73,20 +75,31 @@ class Playouts(list[StreamPlayout]):
         return {frontier.stream for frontier in unknown.values()}
 
     def begin(
-        self, plan_id: int, slot: int, reference: int, earlier: str | None, now_s: float, active_percent: int = 50
+        self,
+        plan_id: int,
+        slot: int,
+        reference: int,
+        earlier: str | None,
+        now_s: float,
+        active_percent: int = 50,
+        *,
+        purse: Purse | None = None,
     ) -> StreamPlayout:
         if earlier is None and plan_id in self.talkers.saved_until and plan_id not in self.talkers.of_the_last_meeting:
             until, earlier = self.talkers.saved_until[plan_id]
             slot = max(slot, min(self.slot_at(until), self.now_slot))
         slot = self._context.listening.first_slot_from(slot)
-        position = Position(0, slot, 0, reference, self.captured_at(slot - 1), active_percent=active_percent)
+        purse = self.talkers.purses.get(plan_id, EMPTY) if purse is None else purse
+        reached_at = self.captured_at(slot - 1)
+        position = Position(0, slot, 0, reference, reached_at, active_percent=active_percent, purse=purse)
         return self._add(self._names.open, plan_id, position, earlier, now_s)
 
     def follow(self, frontier: Frontier, earlier: str | Frontier, now_s: float) -> None:
         plan_id, stop_slot = plan_id_of(frontier.stream), frontier.stop_slot
         if stop_slot is None and (rival := self.current(plan_id)):  # opened before this gateway knew of that stream
             stop_slot = rival.published.slot - rival.published.seq
-        self.go_on(plan_id, Position.at(frontier), stop_slot, earlier, now_s)
+        purse = self.inherited_purses.get(plan_id, EMPTY) if stop_slot is None else EMPTY
+        self.go_on(plan_id, replace(Position.at(frontier), purse=purse), stop_slot, earlier, now_s)
 
     def go_on(
         self, plan_id: int, position: Position, stop_slot: int | None, earlier: str | Frontier | None, now_s: float
@@ -102,7 +115,13 @@ class Playouts(list[StreamPlayout]):
         """Ends a stream as near to `slot` as it can. Its talker goes on from there in a new one."""
         self._context.link.emit(Note("split", {"stream": playout.stream, "lag": playout.lag_slots(self.now_slot)}))
         earlier = playout.last_with_frames
-        self.begin(playout.plan_id, playout.end_before(slot), playout.published.reference, earlier, now_s)
+        at = playout.published
+        self.begin(playout.plan_id, playout.end_before(slot), at.reference, earlier, now_s, purse=at.purse)
+
+    def _await_its_talker(self, spent: StreamPlayout, position: Position, now_s: float) -> None:
+        """Adds the stream that follows a spent one. Nobody hears of it until its talker surely speaks."""
+        self._context.link.emit(Note("spent", {"stream": spent.stream}))
+        self.go_on(spent.plan_id, position, None, spent.stream, now_s)
 
     def slot_at(self, captured_at: float) -> int:
         return round((self._context.time.room_s(captured_at) - frame_start_s(0)) / SLOT_S)
@@ -131,14 +150,14 @@ class Playouts(list[StreamPlayout]):
 
     def _add(
         self,
-        name: Callable[[int, str], str],
+        name: Callable[[int, str, bool], str],
         plan_id: int,
         position: Position,
         earlier: str | Frontier | None,
         now_s: float,
     ) -> StreamPlayout:
-        stream = name(plan_id, self._context.listening.label_at(position.slot))
-        self.append(playout := StreamPlayout(stream, position, self._context, earlier))
+        stream = name(plan_id, self._context.listening.label_at(position.slot), position.purse.is_shut)
+        self.append(playout := StreamPlayout(stream, position, self._context, earlier, self._await_its_talker))
         for it in self:
             it.has_the_group = it.stream == self._names.stream(it.plan_id)
         self._on_add(playout.plan_id, now_s)

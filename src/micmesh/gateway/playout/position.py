@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
+from micmesh.dsp.purse import EMPTY, Purse
 from micmesh.gate import faded_percent
 from micmesh.gateway.versions import Version
 from micmesh.protocol.messages import Frontier
@@ -25,6 +26,7 @@ class Position(Struct, frozen=True):
     fragile_end: bool = False  # then the next must be from the same reference
     active_percent: int = _UNKNOWN_PERCENT  # of that frame
     offset: int = 0  # see `GridOffset`
+    purse: Purse = EMPTY  # a stream that goes on from another goes on with its purse
 
     @staticmethod
     def at(frontier: Frontier) -> "Position":
@@ -33,7 +35,8 @@ class Position(Struct, frozen=True):
 
     def moved_to(self, slot: int) -> "Position":
         """Of a new stream that begins at that slot."""
-        return Position(0, slot, 0, self.reference, self.reached_at + (slot - self.slot) * SLOT_S, offset=self.offset)
+        reached_at = self.reached_at + (slot - self.slot) * SLOT_S
+        return Position(0, slot, 0, self.reference, reached_at, offset=self.offset, purse=self.purse)
 
     def on_the_grid(self) -> "Position":
         """Of the present time base, as a stream must be that is to go live."""
@@ -41,7 +44,8 @@ class Position(Struct, frozen=True):
 
     def after(self, version: Version) -> "Position":
         place = self.seq + 1, version.slot + 1, version.epoch, version.reference, version.captured_at
-        return Position(*place, not version.coded, version.fragile_end, version.active_percent, self.offset)
+        sound = not version.coded, version.fragile_end, version.active_percent
+        return Position(*place, *sound, self.offset, version.purse)
 
     @property
     def expected_active_percent(self) -> int:

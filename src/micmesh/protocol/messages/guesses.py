@@ -16,8 +16,8 @@ class GuessReport(Wire, frozen=True, tag=125):
 
 
 class EndRequest(Wire, frozen=True, tag=112):
-    """From a head: that stream can bear no more of other voices, and is not safely silent. It is said in each frame."""
+    """From a head, in each frame: that stream has waited too long. From a gateway: its `Purse` has stayed shut."""
 
     track: Serial
     stream: Serial
-    is_mixed: bool  # most of its sound is not its talker's, so nothing may be linked to it
+    is_mixed: bool  # most of its sound is not its talker's, so nothing may be linked to it. Only version 4 says so.

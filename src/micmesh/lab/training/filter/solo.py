@@ -25,7 +25,7 @@ class SoloGuard:
         self._turn = max(active, _TURN_KEEP * self._turn)
         risks = expit(outlook.margin_logits[[FILTERED, SILENCE], 0]) if outlook else (1.0, active)
         log_errors = outlook.log_errors if outlook else np.zeros(len(OPTIONS))
-        row = [*risks, self._turn], log_errors, outlook is not None, max(level, 1e-9), level, 0, True, False
+        row = [*risks, self._turn], log_errors, outlook is not None, max(level, 1e-9), False
         return verdicts_on(Outlooks(*(np.array([field]) for field in row)), self._ledger, self._prices)[0]
 
     def decide(self, estimate: Estimate, members: tuple[int, ...] = ()) -> GuardDecision:

@@ -22,11 +22,10 @@ _AUDIBLE = 0.01  # of the talker's mean power. The promise covers no fainter fra
 class Told:
     """What a stream's guard was told, in each frame that a head made."""
 
-    own: NDArray[np.float16]  # these five are as in `Inputs`
+    own: NDArray[np.float16]  # these four are as in `Inputs`
     rivals: NDArray[np.float16]
     priors: Floats
     levels: Floats
-    knows_level: Mask
     sounds: Floats  # as in `View`
     log_errors: Floats  # as in `Outlook`
     is_waiting: Mask

@@ -90,7 +90,7 @@ def chances_of(case: Case, weights: Mapping[str, Floats]) -> Floats:
     """Returns (made frame, chance)."""
     told = case.told
     own, rivals = told.own.astype(np.float32), told.rivals.astype(np.float32)
-    return net.chances(Inputs(case.made, own, rivals, told.priors, told.levels, told.knows_level), weights)
+    return net.chances(Inputs(case.made, own, rivals, told.priors, told.levels), weights)
 
 
 def _draws(examples: Examples) -> Tensor:

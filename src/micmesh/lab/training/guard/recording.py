@@ -17,6 +17,7 @@ from unittest.mock import patch
 from micmesh.dsp.guard.view import View
 from micmesh.dsp.identity.talkers import Talkers
 from micmesh.dsp.mwf.estimate import Estimate
+from micmesh.dsp.purse import Purse
 from micmesh.lab.check.findings import Findings
 from micmesh.lab.check.history import read_history
 from micmesh.lab.check.run import Run
@@ -81,6 +82,7 @@ def _play(job: Job) -> tuple[list[dict[int, View]], dict[tuple[int, int], Made]]
             if frame.rank > rival.rank:
                 made[group.track, slot] = frame
 
-    with patch.object(Emitter, "deliver", overhear), patch.object(Talkers, "end"):
+    bottomless = patch.object(Purse, "after", lambda purse, *_: purse)
+    with patch.object(Emitter, "deliver", overhear), patch.object(Talkers, "end"), bottomless:
         run_virtual(job)
     return [*views.values()], made

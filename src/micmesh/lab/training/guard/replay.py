@@ -3,17 +3,18 @@
 Nameless streams, coding and the gateway's splices are left out.
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.guard.choice import IN_TURN, LEDGER, Outlooks, Prices, are_spent, choose
-from micmesh.dsp.guard.view import Field, energies_in
+from micmesh.dsp.guard.view import Field
 from micmesh.dsp.mwf.network import PASSTHROUGH, SILENCE
 from micmesh.dsp.primitives.units import SLOT_S, Floats
+from micmesh.dsp.purse import EMPTY
 from micmesh.lab.check.signals import Indices, Mask
 from micmesh.lab.check.sound import LEAST_SHARE
 from micmesh.lab.training.guard.cases import Case, RoomCases, shares
@@ -65,9 +66,6 @@ class Replay:
             _side_by_side([case.told.log_errors for case in cases]),
             _side_by_side([case.told.sounds[:, Field.IS_JUDGED] > 0 for case in cases]),
             _side_by_side([case.told.levels for case in cases], blank=1),
-            _side_by_side([energies_in(case.told.sounds) for case in cases]),
-            _side_by_side([np.zeros(len(case.made), np.float32) for case in cases]),
-            _side_by_side([case.told.knows_level for case in cases]),
             _side_by_side([case.told.is_waiting for case in cases]),
         )
 
@@ -78,13 +76,14 @@ class Replay:
         for is_active, *frame in zip(self._is_active, *self._outlooks, strict=True):
             options.append(choose(Outlooks(*frame), ledgers, prices))
             ledgers[lives.step(are_spent(ledgers, prices), is_active)] = 0
-        is_unlikely = prices.unlikely_turn > self._outlooks.chances[..., IN_TURN].T
-        choices = zip(np.transpose(options), is_unlikely, lives.changes, strict=True)
+        choices = zip(np.transpose(options), self._outlooks.chances[..., IN_TURN].T, lives.changes, strict=True)
         rooms: list[list[Played]] = []
         for room in self.rooms:
             rooms.append([])
-            for case, (chosen, is_marked, changes) in zip(room.cases, choices, strict=False):
-                rooms[-1] += [_played(part, chosen, is_marked) for part in parts_of(case, changes, room)]
+            for case, (chosen, turns, changes) in zip(room.cases, choices, strict=False):
+                for life in parts_of(case, changes, room):
+                    parts = _as_its_purse_allows(life, chosen, turns)
+                    rooms[-1] += [_played(part, chosen, turns < prices.unlikely_turn) for part in parts]
         return rooms
 
     def score(self, prices: Prices) -> list[Score]:
@@ -133,6 +132,21 @@ def _side_by_side(columns: Sequence[NDArray[Any]], blank: float = 0) -> NDArray[
     for index, column in enumerate(columns):
         table[: len(column), index] = column
     return table
+
+
+def _as_its_purse_allows(case: Case, chosen: Indices, turns: Floats) -> Iterator[Case]:
+    """Yields the case once for each run of frames that a gateway would publish. First words count as its person's."""
+    frames, count = np.arange(len(case.is_live)), len(case.made)
+    options, chances = np.full(len(frames), SILENCE), np.zeros(len(frames))
+    options[case.made], chances[case.made] = chosen[:count], turns[:count]
+    options[case.is_forced], chances[case.is_backfill] = PASSTHROUGH, 1
+    purse, is_published = EMPTY, np.zeros(len(frames), bool)
+    for frame in np.flatnonzero(case.is_live):
+        purse = purse.after(float(case.options.energy[options[frame], frame]), float(chances[frame]))
+        is_published[frame] = not purse.is_shut
+    runs = np.cumsum(case.is_live & ~is_published)
+    for run in np.unique(runs[is_published]):
+        yield replace(case, is_live=is_published & (runs == run))
 
 
 def _played(case: Case, chosen: Indices, is_unlikely: Mask) -> Played:
