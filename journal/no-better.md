@@ -47,6 +47,7 @@ It asks faster while answers are missing. A node of 0.5.0 answers too, since it 
 ## What it cost
 
 The stories of `benchmarks/twins.py` were played with a twin, on seeds 1 to 4, before and after. A power cut, a SIGTERM, a freeze, a cut of the radio either way and three splits made 3 frames late before, and none after. Each had as many takeovers as before.
+`micmesh explore --twins` broke no promise in 140 fresh schedules, from the seeds 910000 and 920000.
 
 By its rules, a real failure is now met later in three cases:
 

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Also: SD5
+
 Found by: the developer of [the mirror](../mirror.md), and a tester of it.
 
 **How it showed.** As real processes on a machine with a load of 65 to 80, a room had two takeovers with no fault in 230 s, in each of two runs. `micmesh check` counts such a takeover as `order_takeover`.
