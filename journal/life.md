@@ -22,7 +22,7 @@ Once the faults are over and the doubts settled, it must be on no disk, a keeper
 `test_forgotten_meetings.py` and `test_stepped_clocks.py` of `tests/proxy`, which older bug pages name. Nine of those tests were dropped with the machinery that they tested.
 `safeguards.py` takes out each of 29 rules, and `test_safeguards.py` names a story that then fails.
 
-**What is real:** the proxy's ledger and file, liaison, custodian, search and endpoints; the gateway's ledger and file, recorder, announcer, routes, memory, door, feed, calendar, expiry and orders to erase;
+**What is real:** the proxy's ledger and file, liaison, custodian, search and endpoints; both ends of its line to each gateway; the gateway's ledger and file, recorder, announcer, routes, memory, door, feed, calendar, expiry and orders to erase;
 four nodes' listening gates and one keeper's log; and all of the archive's code. **What is not:** sockets, the router, the radio's losses, and the gateway's core, for which a script makes frames and fetches outages.
 No clock drifts, and no spool outlasts a power cut. A server's date is put into its answer. A full real server has a lower limit, and not a full disk.
 

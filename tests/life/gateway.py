@@ -12,8 +12,6 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
-from aiohttp import web
-
 from micmesh import vital
 from micmesh.archive.exchange import Known, Original, Request
 from micmesh.archive.jetstream import RoomArchive
@@ -27,6 +25,7 @@ from micmesh.gateway.api.feed import Feed
 from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.query import Query
 from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.api.term import TermApi
 from micmesh.gateway.orders import Orders
 from micmesh.gateway.replication.erasure import ErasureBroadcast
 from micmesh.gateway.terms import next_term
@@ -34,7 +33,6 @@ from micmesh.orders.ledger import Ledger
 from micmesh.orders.takes import take_for, take_of
 from micmesh.web.access import DropError
 from micmesh.web.alarms import Alarms
-from micmesh.web.server import json_response
 from tests.archive.servers import TOKEN
 from tests.life.disks import Key
 from tests.life.machines import ROOM, Api, Machines
@@ -98,9 +96,9 @@ class Gateway:
         self.listening = self.orders.announcer
         self.recent = Recent(ROOM, self.orders.verdicts)
         self.erasure = ErasureBroadcast(self.radio, SimpleNamespace(erase=lambda _: None), self.orders)
-        term = "/v1/rooms/{room}/term"
+        self.term_api = TermApi(lambda _: None, self._give_way)
         routes = listening_routes(ROOM, self.orders, self.recent, self.now, self.file.save)
-        self.api = Api([web.get(term, self._tell_the_term), web.put(term + "/{term}", self._yield), *routes])
+        self.api = Api([*self.term_api.routes(), *routes])
         self.term = self._epoch = 0
         self._site = site
 
@@ -117,6 +115,7 @@ class Gateway:
         self.term = self._epoch = next_term(last_term, self.listening.boot, self.now())
         self.orders.lead(self.term, in_step_with, self.now())
         self.recent.open(self.now())
+        self.term_api.announce(self.term)
 
     def step(self) -> None:
         self.orders.follow(now := self.now())
@@ -182,12 +181,8 @@ class Gateway:
                     heard.update((it.stream, it.seq) for it in run if isinstance(it, Frame))
         return heard
 
-    async def _tell_the_term(self, _: object) -> web.StreamResponse:
-        return json_response(self.term)
-
-    async def _yield(self, request: web.Request) -> web.StreamResponse:
-        self.must_give_way |= 0 < self.term < int(request.match_info["term"])
-        return json_response(self.term)
+    def _give_way(self, term: int) -> None:
+        self.must_give_way |= 0 < self.term < term
 
     async def _keep_saving(self) -> None:
         while True:

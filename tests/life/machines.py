@@ -131,7 +131,7 @@ class Request:
 class Api:
     def __init__(self, routes: Iterable[web.RouteDef]) -> None:
         self._routes: list[tuple[str, re.Pattern[str], Callable[[Any], Awaitable[Any]]]] = [
-            (it.method, re.compile(re.sub(r"{(\w+)}", r"(?P<\1>[^/]+)", it.path)), it.handler) for it in routes
+            (it.method, re.compile(re.sub(r"{(\w+)[^/]*}", r"(?P<\1>[^/]+)", it.path)), it.handler) for it in routes
         ]
 
     async def ask(

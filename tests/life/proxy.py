@@ -26,17 +26,16 @@ from micmesh.proxy.meetings.erasing_api import ErasingApi
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.routing.gateways import Gateways
-from micmesh.proxy.routing.term_line import NoLineError
 from micmesh.web.access import RefusalError
 from tests.archive.servers import TOKEN
 from tests.life.disks import Key
 from tests.life.ledger import TOLD_WITHIN_S, Ledger, Order
+from tests.life.lines import HOP_S, Cables
 from tests.life.machines import HERE, ROOM, Api, Attempt, end, on
 from tests.life.rivals import LedgerOfRivals
 from tests.life.room import Room
 
 WATCHED_EVERY_S = 0.25
-_HOP_S = 0.002
 
 
 class Backup(NamedTuple):
@@ -50,16 +49,15 @@ LOST = Backup(0, {}, frozenset())
 
 class _Gateways(Gateways):
     def __init__(self, room: Room) -> None:
-        super().__init__({ROOM: ",".join(f"http://{it}" for it in room.machines.gateways)}, None, Mock())
+        super().__init__(
+            {ROOM: ",".join(f"http://{it}" for it in room.machines.gateways)}, None, Mock(connector=Cables(room))
+        )
         self._room = room
-
-    async def _poll_on_a_line(self, watch: object) -> None:
-        raise NoLineError
 
     async def _exchange(
         self, method: str, room: str, url: URL, data: bytes | None, within_s: float, key: str = ""
     ) -> tuple[int, bytes]:
-        await asyncio.sleep(_HOP_S)
+        await asyncio.sleep(HOP_S)
         if (HERE.get(), url.host) in self._room.machines.cut:
             await asyncio.sleep(within_s)
             raise TimeoutError
