@@ -18,6 +18,8 @@ So the manual now says to remove the reserve by hand. A deletion was then taken 
 
 **What is left.** While the disk stays full, the deletion of a very short meeting can stay at 503, "an erasure is noted, and waits". That came 4 times in about 16, with a meeting of about 40 frames.
 The answer is true, and the same request succeeds about 2 s after room is made. NATS has one limit for sound and orders alike, and the meeting seems to free too little for the deletion, or the note of its sweep, to be written. That cause is inferred from three stuck archives: see [site-races.md](../site-races.md). A meeting of real length was not tried.
-The test below takes that answer, and then demands success once there is room. No expected failure holds the old demand, since nothing yet brings this about every time.
+A real server has since shown the first half of that: with a limit of 200 kB and 190 kB stored, it took a write of 100 kB, and then refused one of 100 bytes. So one segment of a backlog can carry it further past its limit than a short meeting frees.
+The first test below takes that answer, and then demands success once there is room. The second scripts the backlog on virtual time, and holds the old demand as a strict expected failure. With no backlog it must pass.
 
-**Test.** `tests/field/test_power_and_full_disks.py::test_on_a_full_disk_a_close_holds_and_the_host_starts_for_reading_and_deleting`
+**Test.** `tests/field/test_power_and_full_disks.py::test_on_a_full_disk_a_close_holds_and_the_host_starts_for_reading_and_deleting`, and
+`tests/life/test_restarts_and_full_disks.py::test_a_short_meeting_is_deleted_while_the_disks_stay_full`.

@@ -118,6 +118,10 @@ class Server:
         """A full server takes no more than has been removed from it since."""
         self.is_full, self._most_bytes = is_full, self._stored_bytes()
 
+    def raise_the_limit(self, by_bytes: int) -> None:
+        """Of a full server in memory."""
+        self._most_bytes += by_bytes
+
     def _stored_bytes(self) -> int:
         return sum(len(it.body) for it in self._disk.segments(ROOM))
 

@@ -7,9 +7,11 @@ from contextlib import suppress
 import pytest
 
 from micmesh.client import UnconfirmedError
+from micmesh.common import IDEMPOTENCY_KEY
 from micmesh.devices.ledger_file import LedgerFile
 from micmesh.proxy.meetings.room_file import RoomFile
 from tests.life.script import ARCHIVE, GATEWAYS, scripted
+from tests.life.test_first_tries import AS_THE_OWNER, MEETINGS
 from tests.life.test_told import A, Desk
 
 
@@ -61,3 +63,27 @@ async def test_a_close_just_after_a_boot_puts_no_earlier_sound_in_doubt(it, talk
     await desk.ask(A, "POST", id, "close")
     await desk.heal()
     assert (await desk.ask(A, "GET", id))["doubt"] is None and await it.is_served(it.judge.saved)
+
+
+_NS2 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="NS2: sound and orders have one limit")
+
+
+@pytest.mark.parametrize("backlog_s", [0, pytest.param(20, marks=_NS2)])
+@scripted
+async def test_a_short_meeting_is_deleted_while_the_disks_stay_full(script, backlog_s):
+    """A server takes a write that begins within its limit, so a later meeting's backlog can carry it far past that."""
+    old, said = await (desk := Desk(script)).hold(A)
+    await desk.open(A, title="Next")
+    async with script.without(ARCHIVE, of=GATEWAYS):
+        await script.say("Bob", "Cy", seconds=backlog_s)
+        for server in script.venue.servers:
+            server.fill(True)
+            server.raise_the_limit(1 if backlog_s else 0)
+    await script.wait(5)
+    for _ in range(12):
+        status, answer = await desk.network.send("DELETE", MEETINGS / old, {}, AS_THE_OWNER | {IDEMPOTENCY_KEY: "one"})
+        if status < 300:
+            break
+        await script.wait(5)
+    assert status < 300, answer
+    assert script.is_gone(said)
