@@ -12,7 +12,7 @@ Found by: a tester of the live path, on real processes
 Without that proof the leader must be off the air too, and still so 0.1 s after the twin's own radio was shown to work.
 
 **Open.** Three runs of the tester's script then had a takeover in 1 of 90 cuts, of 0.45 s and on crowded cores. Its record was not kept, so it was not traced.
-A twin that slept through the blip could still ping late and be answered promptly, so the 0.15 s now count from when the ping was due (`tests/gateway/test_twins_late_ping.py`). The script has not been run since.
+A twin that slept through the blip could still ping late and be answered promptly, so the 0.15 s now count from when the ping was due (`tests/gateway/test_twins_late_ping.py`). One run since had none in 30 cuts, on quiet cores.
 The other suspect is a late announcement, which would put a living leader off the air for 0.3 s.
 
 **Cost.** If the leader loses its cable while every proxy takes over 0.15 s to answer, the slow way replaces it, after 2 to 3 s.
