@@ -23,7 +23,7 @@ class VirtualClient:
         self._out_of_turn: dict[tuple[str, int], list[Event]] = {}  # rescued frames, each with its `saved`
         self._early_ends: dict[str, End] = {}
         self._ended_elsewhere: set[End] = set()
-        self._went_on_elsewhere: set[str] = set()  # streams of which it has missed frames
+        self._last_missed: dict[str, int] = {}  # by stream, the last frame that it has missed
         self._epoch = -1
 
     def resume(self, history: Iterable[Event]) -> None:
@@ -50,7 +50,8 @@ class VirtualClient:
     def miss(self, events: Sequence[Event]) -> None:
         """What a gateway that it does not follow has published. Only those ends may come out of turn."""
         self._ended_elsewhere |= {event for event in events if isinstance(event, End)}
-        self._went_on_elsewhere |= {event.stream for event in events if isinstance(event, Frame)}
+        for frame in (event for event in events if isinstance(event, Frame)):
+            self._last_missed[frame.stream] = max(frame.seq, self._last_missed.get(frame.stream, -1))
         self.resume(event for event in events if isinstance(event, Saved))  # the live API finds them in history
 
     def _tell_in_turn(self, is_rescuing: Callable[[], bool]) -> None:
@@ -88,7 +89,8 @@ class VirtualClient:
             self._deliver(self._early_ends.pop(event.stream))
 
     def _may_be_early(self, end: End) -> bool:
-        return end in self._ended_elsewhere or end.stream in self._went_on_elsewhere
+        """Returns whether that end, or a frame that it still lacks, came from a gateway that it did not follow."""
+        return end in self._ended_elsewhere or self._last_missed.get(end.stream, -1) >= self._next_seq[end.stream]
 
     def _lacks(self, event: Event) -> bool:
         match event:
