@@ -1179,7 +1179,7 @@ A review of ec6774fb listed these. The verdicts are those of whoever put them ba
 
 | | What had got easier | What it is now | As strict as at f19b7a90? |
 |---|---|---|---|
-| 1 | The guard's bounds on silence | These change with the guard's choice itself, and are judged with that change. | Not judged here |
+| 1 | The guard's bounds on silence | They came back with the gateway's count of each stream's sound. In `dsp/test_choice.py` the four expected failures must now pass: no silence at a risk of 20% at any level, nor at 6% under a new head. The 3% is 2% again. This row is by reading. | Yes for those bounds. The deleted tests of rests, doubts and purity are **not** back, and were not compared one by one with those of the new rule. |
 | 2 | Five tests that had passed became expected failures | The echoing room must pass again, with each of nine seeds under the 5 s that was the mean of eight. The other four are unchanged: the lease's seed 4 (C7), JD1, KN16 and SP5's late microphone. | Stricter for the echoing room. The other four are held. |
 | 3 | `test_lease.py`'s measure; O221 asks nothing of 450 s | Unchanged. The old measure is asked of the three faults and of seed 8, and of seed 4 in C7's expected failure. At f19b7a90 the explorer waited beyond its 25 s for as long as frames came, so 450 s never had to close in 25 s. Now 340 s must, and 450 s has 450 s. | Yes for O221. Seed 4 is held. |
 | 4 | A standing doubt excuses lacking and kept frames | It excuses only frames of its own streams and time, which the archive has, and which are from before the erasure. The strict judge had asked for no erasure at all. | **Not quite.** At f19b7a90 every chair settled its doubts, so none excused anything. That is so in half of the chaired rooms. The others play what was not played then. |
@@ -1187,10 +1187,10 @@ A review of ec6774fb listed these. The verdicts are those of whoever put them ba
 | 6 | No story played the proxy's line | Every story with a standby does. Both ends are the shipped code with aiohttp's WebSocket, on a cable in memory that is cut and reset with the story's faults (`life/lines.py`). The gateway's plain answer is the real one too, where it was a stand-in. `life/test_lines.py` shows that a takeover arrives unasked, and that a cut line is made anew. | Stricter. Four stories keep the plain requests, with gateways that take no line. |
 | 7 | A standby's fault counts towards excusing unsaved frames | It counts once, however often the standby is struck, so it excuses nothing unless the leader is out too. Two faults of the standby alone had excused all saving. | Yes. Both gateways had to be out then too. |
 | 8 | A mute counts from the proxy's own pong | The real judge is unchanged. `life/test_first_tries.py` asks on virtual time for the old 0.1 s from the sending, with a slow disk and with no archive or gateway. It also fails if the proxy sleeps, syncs or writes its ledger on its loop. Planted: a mute that is dated when it is handled, a sleep, and a write on the loop. | Yes for waits and for those stalls. **No** for a loop that is busy computing, or held up by the access log, which those stories stub. |
-| 9 | 503s are repeated; exports get 600 s, history 60 s | The real tests are unchanged. The same file asks for each request of a meeting at the first try, in 0.2 s (a deletion in 3 s), also with two proxies and 4 s after a power cut. An export's frames must be read in 1 s, also from full disks. After a split, history must have all of the archive at its first reading. Planted: a first 503 of an unmute and of an export, a slow export, and slow history. | Yes for those requests. **No** for tokens, phones and the status, for the time that encoding takes, and for history behind a hole, which those stories' gateway does not make (KN21 holds that). |
+| 9 | 503s are repeated; exports get 600 s, history 60 s | The real tests are unchanged. The same file asks for each request of a meeting, and for a token's issue and revocation, at the first try, in 0.2 s (a deletion in 3 s, a revocation in 3.2), also with two proxies and 4 s after a power cut. An export's frames must be read in 1 s, also from full disks. After a split, history must have all of the archive at its first reading. Planted: a first 503 of an unmute and of an export, a slow export, and slow history. | Yes for those requests. **No** for guests' links, phones and the status, for the time that encoding takes, and for history behind a hole, which those stories' gateway does not make (KN21 holds that). |
 | 10 | The deletion on a full disk accepts NS2 | `life/test_restarts_and_full_disks.py` scripts it. The deletion must end within a minute while the disks stay full. That passes, and is an expected failure of NS2 after a backlog. | Held. The real test is newer than f19b7a90. |
 | 11 | Stopped and restarted hosts; phones' backlogs | The five stories of backlogs demand "served" again, as expected failures of ED2, beside "saved", which must pass. On virtual time, a close within a sentence and then a power cut may withhold no frame and raise no doubt. Planted: a close that is dated 0.4 s early. | The backlogs are held. The hosts' tests are newer than f19b7a90, and **keep their excuses** for a slip and for a phone's doubt. |
-| 12 | Blind rooms, outages, unheard speech, the ladder | The old times of the outage that comes from the disks, and of the long outage, are back as expected failures of JD1, as the jam's was. The two deleted tests were back already. | Held for those. **No** for three tests of unheard speech, which demanded a fetch that is deleted; SP5's expected failure holds only its late microphone. **No** for the ladder, which rests for up to 64 s by design, where it was 40. |
+| 12 | Blind rooms, outages, unheard speech, the ladder | The old times of the outage that comes from the disks, and of the long outage, are back as expected failures of JD1, as the jam's was. The times of three tests of unheard speech are back as expected failures of HS5, in one shorter form. The two deleted tests were back already. | Held for those. **No** for the ladder, which rests for up to 64 s by design, where it was 40. |
 | 13 | One more case excused, or reversed, in seven checks | `assert_seamless` lets only a twin's own takeover repeat nothing, where the last takeover had decided for all. The explorer's client holds an `end` back only while it lacks a frame that another gateway published. The other five are unchanged. | Yes for `assert_seamless`, outside twins. Yes for the alarms: `woken_late` is a part of what `processors_short` said. **No** for the rest. The client is still easier by that case. A silent frame may name a node that was not heard, and one link may name a stream with no frame, as the documents say. The old demands of stitching and of YO2 contradict those of T10 and HO5 for the same input. |
 | 14 | CI's limit of 1,200 s; processor time; scratch in memory | Unchanged. Those limits only end a test that hangs, and the old ones failed by chance. The promised times are asked in rows 8 to 10. A slow sync is scripted there and in `proxy/test_prompt_stops.py`. | **No.** A test that took three times as long would pass, and CI meets no slow disk by chance. |
 | 15 | `audit/chair.py`, `truth.py`, `@blindly` | Unchanged. `truth.py` and the 49 uses of `@blindly` are as at f19b7a90, and the chair is row 4's. | Yes. They are still easier than at 7da82d50, as [their rows](#ten-checks-that-had-got-easier-since-7da82d50) say. |

@@ -18,3 +18,4 @@ A coordinator that is short of processor time takes no second look, and the gate
 **Left to try.** Give a nameless stream to loud sound of the track that no tracker has looked at after a bounded wait.
 
 **Test.** `test_a_meeting_that_follows_a_close_within_one_outage_lacks_nothing`, with a second look and without. Its demand for a stream without one is an expected failure. And `test_a_phone_that_comes_back_to_a_slow_network_still_gives_its_backlog`.
+So is `test_such_a_time_is_in_a_stream_though_no_tracker_can_ever_look` in `tests/gateway/test_unheard_speech.py`, which has the times of the deleted fetch.

@@ -89,3 +89,23 @@ def test_a_gateway_that_must_exit_leaves_such_a_time_to_its_successor() -> None:
         room.run(35)
         times_s = [it for it in nameless_s(room) if it > 8]
         assert times_s and times_s[0] < 8.1 and times_s[-1] > 27.5 and not holes_s(times_s)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HS5: only a second look puts such a time in a stream")
+@pytest.mark.parametrize(
+    ("unheard_s", "must_exit", "within_s"),
+    [(0.7, False, 115), (3, False, 115), (20, True, 10)],
+    ids=["a vote", "a remark", "at an exit"],
+)
+def test_such_a_time_is_in_a_stream_though_no_tracker_can_ever_look(
+    unheard_s: float, must_exit: bool, within_s: float
+) -> None:
+    with StubbedRoom(talkers=0) as room, patch.object(HearingLog, "look_again"):
+        room.run(8)
+        with patch.object(HearingLog, "note_sketch"):
+            room.run(unheard_s)
+        if must_exit:
+            room.gateway.close(room.now)
+        room.run(within_s)
+        times_s = [at_s for at_s in nameless_s(room) if at_s > 8]
+        assert times_s and times_s[0] < 8.1 and times_s[-1] > 7.5 + unheard_s and not holes_s(times_s)

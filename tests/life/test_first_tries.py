@@ -12,6 +12,7 @@ from yarl import URL
 from micmesh.common import IDEMPOTENCY_KEY
 from micmesh.devices import ledger_file
 from micmesh.devices.ledger_file import LedgerFile
+from micmesh.proxy.access.tokens import id_in
 from tests.life.clients import SECRET
 from tests.life.machines import HERE, PROXIES, ROOM
 from tests.life.script import ARCHIVE, GATEWAYS, scripted, scripted_with_two_proxies
@@ -19,13 +20,14 @@ from tests.life.test_told import A, Desk
 
 _ORDER_TAKES_S = 0.1  # what tests/field/judge.py allows a mute, if the proxy has a processor
 _EXPORT_BEGINS_S = 1.0
+_REVOKED_S = 3.2  # its answer waits for the 3 s in which a proxy that is cut off may still serve the token
 MEETINGS, AS_THE_OWNER = URL(f"http://{A}/v1/rooms/{ROOM}/meetings"), {"Authorization": f"Bearer {SECRET}"}
 
 
-async def ask_once(desk, method, *path, within_s=0.2, **body):
+async def ask_once(desk, method, *path, under=MEETINGS, within_s=0.2, **body):
     """Returns the answer, which must be a success, and come in that time."""
     asked_s = time.monotonic()
-    status, answer = await desk.network.send(method, MEETINGS.joinpath(*path), body, AS_THE_OWNER)
+    status, answer = await desk.network.send(method, under.joinpath(*path), body, AS_THE_OWNER)
     assert status < 300, answer
     assert time.monotonic() - asked_s < within_s
     return answer
@@ -51,6 +53,11 @@ async def hold_a_meeting_at_first_tries(script, desk):
     assert (await ask_once(desk, "GET", id))["title"] == "Panel"
     await ask_once(desk, "DELETE", id, within_s=3)
     assert script.is_gone(said)
+
+    tokens = MEETINGS.with_path("/v1/tokens")
+    with patch("micmesh.proxy.access.token_api.origin_of", lambda _: tokens.origin()):
+        issued = await ask_once(desk, "POST", under=tokens, who="AV", role="audio", room=ROOM)
+    await ask_once(desk, "DELETE", id_in(issued["token"]), under=tokens, within_s=_REVOKED_S)
 
 
 @scripted
