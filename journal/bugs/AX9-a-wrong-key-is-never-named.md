@@ -10,4 +10,4 @@ Found by: a tester of access, on real processes
 
 **Left to try.** Let the proxy compare the two gateways' public keys, and raise an alarm.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_the_process.py::test_a_standby_with_another_key_is_named_in_a_log` is an expected failure.

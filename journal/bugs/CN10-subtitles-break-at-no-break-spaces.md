@@ -10,4 +10,4 @@ Found by: a tester of the clients
 
 **Left to try.** Break rows and cues by Unicode's Annex 14, from a library.
 
-**Test.** None yet.
+**Test.** `tests/archive/test_open_bugs.py::test_no_row_of_subtitles_breaks_within` is an expected failure.

@@ -10,4 +10,4 @@ Found by: a tester of the clients, on real processes
 
 **Left to try.** Change the manual's command, or send fewer channels in a stream. Test each channel, for each count, through each receiver.
 
-**Test.** None yet.
+**Test.** `tests/proxy/test_open_bugs_of_outputs.py::test_the_manuals_gstreamer_receiver_keeps_the_order_of_the_channels` is an expected failure.

@@ -10,4 +10,4 @@ Found by: a tester of the clients, on real processes
 
 **Left to try.** Keep the SSRC in the SDP file (`a=ssrc`), or give a receiver that restarts.
 
-**Test.** None yet.
+**Test.** `tests/proxy/test_open_bugs_of_outputs.py::test_a_restarted_rtp_sender_is_the_same_source` is an expected failure.

@@ -12,4 +12,4 @@ Found by: a tester of the 1 dB promise, on virtual time
 
 **Left to try.** A known talker who speaks at their own track gets their next stream without waiting for the tracker and the voice.
 
-**Test.** None yet.
+**Test.** None. It shows in some whole rooms with real filters, by the luck of their seeds, and no scripted trigger is known.

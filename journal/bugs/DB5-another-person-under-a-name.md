@@ -10,4 +10,4 @@ Found by: a tester of the 1 dB promise, on virtual time
 
 **Left to try.** Trace that. A pass with hindsight at the close could relabel the record.
 
-**Test.** None yet.
+**Test.** None. It shows in some whole rooms with real filters, by the luck of their seeds, and no scripted trigger is known.

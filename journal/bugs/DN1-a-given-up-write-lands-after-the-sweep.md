@@ -10,4 +10,4 @@ Found by: a tester of the design and its libraries
 
 **Left to try.** Reset whatever is given up: a prototype of that held in 4 runs of 4. A gateway that is killed in the cut resets nothing, so also sweep each server again two minutes after its return.
 
-**Test.** None yet.
+**Test.** `tests/archive/test_open_bugs.py::test_a_write_that_was_given_up_does_not_arrive_afterwards` is an expected failure. It passed with the prototype.

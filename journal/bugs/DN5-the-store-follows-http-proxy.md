@@ -10,4 +10,4 @@ Found by: a tester of the design and its libraries
 
 **Left to try.** Hide these too. A venue that reaches its bucket only through such a proxy then needs a setting for it.
 
-**Test.** None yet.
+**Test.** `tests/archive/test_open_bugs.py::test_a_buckets_requests_go_only_to_its_address` is an expected failure.

@@ -10,4 +10,4 @@ Found by: a tester of the design and its libraries
 
 **Left to try.** Dial through `names.py`.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_the_process.py::test_a_twin_dials_the_last_address_of_a_name_that_can_no_longer_be_looked_up` is an expected failure.

@@ -12,4 +12,4 @@ Found by: a run of the whole venue, and a tester of the design and its libraries
 
 **Left to try.** Close a generator only from the task that steps it, also in `_together`. Have `PatientClient._close` drop its pending bytes if the transport is closing.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_the_process.py::test_a_feed_that_is_cancelled_while_it_closes_raises_no_error` is an expected failure. NATS's error is a race, and has no test.

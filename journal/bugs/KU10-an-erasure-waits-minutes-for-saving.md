@@ -10,4 +10,4 @@ Found by: the check of the promises (seed 863101)
 
 **Left to try.** Play that seed again. Bound the wait as for [WD4](WD4-an-erasure-waits-for-ever-for-a-dead-server.md).
 
-**Test.** None yet.
+**Test.** None. Nothing is known that brings it about every time.

@@ -10,4 +10,4 @@ Found by: a reader of the known bugs
 
 **Left to try.** Make a phone's doubt a fact about a node and a span, which readers apply to any frame that names the node.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_the_record.py::test_a_stray_phones_frames_are_withheld_though_their_gateway_has_failed` is an expected failure.

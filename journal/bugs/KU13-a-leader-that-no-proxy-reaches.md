@@ -10,4 +10,4 @@ Found by: its developer, and a tester of the live path
 
 **Left to try.** Hand over if the proxies reach the twin and not the leader.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_twins.py::test_a_leader_that_no_proxy_reaches_gives_way_to_a_twin_that_one_does` is an expected failure.

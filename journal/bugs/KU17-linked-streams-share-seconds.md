@@ -10,4 +10,4 @@ Found by: the check of the promises (seeds 863100 and 863101)
 
 **Left to try.** One queue fetches each node's slot once, as nobody's, and attribution labels it afterwards.
 
-**Test.** None yet.
+**Test.** None. Nothing is known that brings it about every time.

@@ -10,4 +10,4 @@ Found by: the check of the promises (seeds 863100 and 660007)
 
 **Left to try.** That of LJ1.
 
-**Test.** None yet.
+**Test.** None. Nothing is known that brings it about every time.

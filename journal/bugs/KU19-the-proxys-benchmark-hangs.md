@@ -12,4 +12,4 @@ Found by: its developer
 
 **Left to try.** Run it again, keep the logs, and dump the proxy's tasks.
 
-**Test.** None yet.
+**Test.** None. Nothing is known that brings it about every time.

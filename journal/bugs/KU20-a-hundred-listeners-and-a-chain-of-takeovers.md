@@ -10,4 +10,4 @@ Found by: a tester of the mirror
 
 **Left to try.** Play it again.
 
-**Test.** None yet.
+**Test.** None. Nothing is known that brings it about every time.

@@ -12,4 +12,4 @@ Found by: a reader of the known bugs, and a run of the whole venue
 
 **Left to try.** Cap the start.
 
-**Test.** None yet.
+**Test.** None. It shows in some whole rooms with real filters, by the luck of their seeds, and no scripted trigger is known.

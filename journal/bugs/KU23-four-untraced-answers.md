@@ -10,4 +10,4 @@ Found by: developers and testers of 0.5
 
 **Left to try.** Repeat each with its logs kept.
 
-**Test.** None yet.
+**Test.** None. Nothing is known that brings it about every time.

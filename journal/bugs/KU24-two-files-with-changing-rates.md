@@ -10,4 +10,4 @@ Found by: its developer
 
 **Left to try.** Warn when a fit is near its limit.
 
-**Test.** None yet.
+**Test.** None. The three folders were drawn, and no scripted case is known.

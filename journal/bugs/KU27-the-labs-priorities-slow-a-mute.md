@@ -10,4 +10,4 @@ Found by: its developer
 
 **Left to try.** Exempt stops.
 
-**Test.** None yet.
+**Test.** None. It needs a crowd of real processes, and a real clock.

@@ -10,4 +10,4 @@ Found by: developers of 0.5
 
 **Left to try.** Play the first again, and hold each skipped frame against the erasure. For the second, decide whether history may have such a frame.
 
-**Test.** None yet.
+**Test.** None. Nothing is known that brings it about every time.

@@ -10,4 +10,4 @@ Found by: the check of the promises
 
 **Left to try.** Play an erasure that waits across a takeover, and read the track of both takes.
 
-**Test.** None yet.
+**Test.** None. Nothing is known that brings it about every time.

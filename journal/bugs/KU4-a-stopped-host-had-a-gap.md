@@ -10,4 +10,4 @@ Found by: its developer, under `tests.stalls`
 
 **Left to try.** Repeat that test under stalls, and keep a failed run's folder.
 
-**Test.** None yet.
+**Test.** None. Nothing is known that brings it about every time.

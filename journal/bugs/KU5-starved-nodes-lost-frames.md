@@ -10,4 +10,4 @@ Found by: its developer
 
 **Left to try.** Repeat `benchmarks.rolling_upgrade` on too few cores, and keep the nodes' logs.
 
-**Test.** None yet.
+**Test.** None. Nothing is known that brings it about every time.

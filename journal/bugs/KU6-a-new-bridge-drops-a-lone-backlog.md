@@ -10,4 +10,4 @@ Found by: a reader of the known bugs
 
 **Left to try.** Save it in doubt.
 
-**Test.** None yet.
+**Test.** `tests/phones/test_open_bugs.py::test_the_backlog_of_a_phone_that_shares_no_sound_with_the_others_is_saved` is an expected failure.

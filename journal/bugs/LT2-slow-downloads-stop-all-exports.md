@@ -10,4 +10,4 @@ Found by: a tester of the limits, on real processes
 
 **Left to try.** Free the place once the file is made, and refuse with a reason what must wait long. The places also bound the scratch disk, so that needs a bound of its own.
 
-**Test.** None yet.
+**Test.** `tests/proxy/test_open_bugs_of_outputs.py::test_four_slow_downloads_leave_a_fifth_export_an_answer` is an expected failure.

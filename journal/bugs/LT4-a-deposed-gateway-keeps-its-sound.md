@@ -12,4 +12,4 @@ Found by: a tester of the limits, and a tester of the live path, on real process
 
 **Left to try.** Let a deposed gateway `exec` itself, which costs the new twin the time of a start. Clearing that cache left one `Gateway` in the heap in place of five, but its name is private to aiohttp.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_the_process.py::test_a_deposed_gateways_sound_leaves_its_memory` is an expected failure. It passed once that cache was cleared.

@@ -10,4 +10,4 @@ Found by: a tester of the limits, on real processes
 
 **Left to try.** Give history a fixed share of the gateway's time, or a process of its own.
 
-**Test.** None yet.
+**Test.** None. It is a figure of real processes, and no test asserts on wall-clock speed.

@@ -10,4 +10,4 @@ Found by: a tester of the limits, on real processes
 
 **Left to try.** Give the air to whatever expires first, over all streams, the room track and the second look. Or let no node drop sound that a living gateway still needs.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_the_record.py::test_after_an_outage_no_stream_stands_still_while_much_younger_sound_is_fetched` is an expected failure. It shows the uneven turns in a short outage, and not the loss, which takes an hour.

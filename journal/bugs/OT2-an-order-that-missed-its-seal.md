@@ -13,4 +13,4 @@ That meeting stays on the servers past its retention, and later gets a false dou
 
 **Left to try.** `Listen.seal` is a MAC under the venue's secret, so a proxy can tell a genuine order. Seal each whenever it is met, with its stops and retentions. Keep `seals/begun` beside the file. Raise an alarm while the archive refuses a proxy's login.
 
-**Test.** None yet.
+**Test.** `tests/life/test_open_bugs.py::test_a_meeting_expires_though_its_proxy_once_lacked_the_archives_token` is an expected failure. It plays the missing token. No test has a proxy of 0.4.1.

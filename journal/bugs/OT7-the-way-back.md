@@ -10,4 +10,4 @@ Found by: a tester of the operator's tools, on real processes
 
 **Left to try.** Name the proxies' folders in both places, and any store outside the servers' folders.
 
-**Test.** None yet.
+**Test.** None. It needs an installed 0.4.1.

@@ -10,4 +10,4 @@ Found by: a tester of the pages, in a browser
 
 **Left to try.** Let the page say in its own words that the doubts below need a decision.
 
-**Test.** None yet.
+**Test.** `tests/proxy/test_open_bugs_of_pages.py::test_the_page_refuses_an_export_with_a_doubt_in_its_own_words` is an expected failure.

@@ -6,8 +6,8 @@ Found by: a tester of the pages, in a browser
 
 **How it showed.** A phone's node was revoked, and then approved. The page said "3 of 3 heard". The phone stayed dismissed, and the node went within 30 s, with no word.
 
-**Cause.** Not traced. The bridge dismisses a revoked phone for good, and an approval does not reach it.
+**Cause.** Not traced. Probably the bridge has dismissed the phone for good, and an approval does not reach it.
 
 **Left to try.** Take the phone back, or refuse the approval and say that the phone must join again.
 
-**Test.** None yet.
+**Test.** None yet. It needs real nodes and a browser.

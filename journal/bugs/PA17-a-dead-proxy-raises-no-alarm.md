@@ -10,4 +10,4 @@ Found by: a tester of the pages, in a browser
 
 **Left to try.** Let each proxy watch those of `--proxies`, and raise an alarm.
 
-**Test.** None yet.
+**Test.** None yet. No part of the proxy watches the others, so there is nothing to drive.

@@ -11,4 +11,4 @@ The same tester met five smaller faults, which have no ids. An erased talker sta
 
 **Left to try.** Release the button, and say that the node has gone.
 
-**Test.** None yet.
+**Test.** None yet. It needs real nodes and a browser.

@@ -10,4 +10,4 @@ Found by: a tester of the pages, in a browser
 
 **Left to try.** Attribute the board's lines by the same function.
 
-**Test.** None yet.
+**Test.** `tests/proxy/test_open_bugs_of_outputs.py::test_a_screen_shows_the_name_that_a_remark_was_given` is an expected failure.

@@ -10,4 +10,4 @@ Found by: a tester of the pages, in a browser
 
 **Left to try.** Say so before the download.
 
-**Test.** None yet.
+**Test.** `tests/proxy/test_open_bugs_of_pages.py::test_the_page_says_that_an_open_meetings_export_is_partial` is an expected failure.

@@ -10,4 +10,4 @@ Found by: a tester of the pages, in a browser
 
 **Left to try.** Look in the speech only for the words that the title lacks.
 
-**Test.** None yet.
+**Test.** `tests/proxy/test_open_bugs_of_pages.py::test_a_search_for_a_word_of_the_title_and_a_spoken_one_finds_the_meeting` is an expected failure.

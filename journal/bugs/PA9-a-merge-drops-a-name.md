@@ -10,4 +10,4 @@ Found by: a tester of the pages, in a browser
 
 **Left to try.** Say which name stays.
 
-**Test.** None yet.
+**Test.** `tests/proxy/test_open_bugs_of_pages.py::test_the_dialog_for_merging_two_named_talkers_speaks_of_their_names` is an expected failure.

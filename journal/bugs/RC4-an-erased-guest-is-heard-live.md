@@ -10,4 +10,4 @@ Found by: a tester of the record and the orders, on real processes
 
 **Left to try.** The gateway's own verdict withholds a nameless stream from before an erasure until a search has cleared it.
 
-**Test.** None yet.
+**Test.** `tests/proxy/test_open_bugs_of_orders.py::test_an_erased_talkers_remark_that_is_found_after_the_answer_is_never_served` is an expected failure. Its gateway is scripted.

@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 94
+## Open: 92
 
 | Id | What happened |
 |---|---|
@@ -14,7 +14,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [CN6](CN6-gstreamer-swaps-channels.md) | The manual's GStreamer receiver swaps channels |
 | [CN7](CN7-gstreamer-exits-at-a-restart.md) | The manual's GStreamer receiver exits when `micmesh rtp` restarts |
 | [CN10](CN10-subtitles-break-at-no-break-spaces.md) | Subtitles break where they may not |
-| [DB2](DB2-a-jam-fills-resting-streams.md) | A jam fills resting streams with whoever speaks |
 | [DB4](DB4-a-room-below-its-best-microphone.md) | A room can end below its best microphone |
 | [DB5](DB5-another-person-under-a-name.md) | A stream carries another person, and is not marked |
 | [DN1](DN1-a-given-up-write-lands-after-the-sweep.md) | A write that was given up lands after the sweep |
@@ -59,7 +58,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [OT2](OT2-an-order-that-missed-its-seal.md) | A meeting whose opening missed its seal never expires, and its deletion waits |
 | [OT7](OT7-the-way-back.md) | The way back to 0.4.1 needs more than the servers' folders |
 | [PA2](PA2-a-named-remark-stays-someone-on-screens.md) | A named remark stays "Someone" on phones and screens |
-| [PA3](PA3-the-erasing-dialog-says-for-good.md) | The dialog does not say that an erased talker is recorded again |
 | [PA5](PA5-naming-a-remark-names-a-talker.md) | Naming a remark can name a whole talker |
 | [PA7](PA7-an-open-meetings-export-is-partial.md) | The page does not say that an open meeting's export is partial |
 | [PA8](PA8-a-search-for-a-title-and-a-word.md) | A search for a word of the title and a spoken word finds nothing |
@@ -104,7 +102,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 | [YP5](YP5-named-inputs-after-an-upgrade.md) | After an upgrade, a named input can still get a revoked node |
 
-## Partly fixed: 59
+## Partly fixed: 62
 
 | Id | What happened |
 |---|---|
@@ -114,6 +112,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [C7, A6](C7-A6-frames-wait-for-the-lease.md) | Frames are withheld though the gateway has them |
 | [C8, A9](C8-A9-a-resting-head-keeps-its-streams.md) | A head rested for up to 72 s, and kept its streams meanwhile |
 | [D8](D8-two-crystals-confirm-room-time.md) | Stolen nodes could move the room's calendar, and stop the room for good |
+| [DB1](DB1-a-stream-became-another-persons.md) | A stream became another person's |
+| [DB2](DB2-a-jam-filled-resting-streams.md) | A jam filled resting streams with whoever spoke |
 | [E7](E7-a-recording-given-twice.md) | A recording that was there twice ruined `micmesh separate` |
 | [ED2](ED2-a-phone-was-carried-out.md) | A phone that was carried out put what it heard there into the meeting |
 | [ED3](ED3-phones-lose-an-outage.md) | Speech in an outage of the phones' Wi-Fi is lost |
@@ -154,6 +154,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [SP5](SP5-a-remark-that-no-tracker-hears.md) | A remark that no tracker hears is still in no stream |
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
 | [TK4](TK4-one-talkers-file-had-anothers-turn.md) | One talker's file had another's turn |
+| [TN2](TN2-a-blip-of-the-standbys-cable.md) | A blip of the standby's own cable deposes a healthy leader |
 | [TW2](TW2-takeovers-on-a-busy-host.md) | On a busy host a twin replaces a leader that has only stalled |
 | [U50](U50-a-suspended-machine.md) | A machine that was suspended took the room's time back |
 | [U52](U52-a-microphone-that-dies.md) | A microphone that dies in mid-speech takes two seconds of its talker with it |
@@ -183,7 +184,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 900
+## Fixed: 901
 
 | Id | What happened |
 |---|---|
@@ -289,6 +290,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [D13](D13-no-meeting-no-history.md) | An `audio` token heard past meetings once the proxy had lost its folder |
 | [D14](D14-nodes-kept-a-deleted-meeting.md) | Nodes kept two minutes of a deleted meeting |
 | [D15](D15-strangers-work-in-turns.md) | With no token, anyone could make every room 2 s late |
+| [DB3](DB3-muted-for-purity.md) | The guard muted a known risk, to keep a stream pure |
 | [DN2](DN2-aiohttp-repeated-a-delete.md) | The client said that nothing was done, of a deletion that was |
 | [DN3](DN3-one-gateways-cookie.md) | One gateway's cookie shut the proxy out of the others |
 | [DN4](DN4-a-hang-up-cancelled-a-stop.md) | A mute was dropped if its sender did not wait |
@@ -724,6 +726,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [OT6](OT6-the-status-of-verify.md) | `verify` exited with 2 for a silent server, and for a room with no sound |
 | [P60](P60-a-talker-who-broke-in-was-muted.md) | A talker who broke in on the loudspeakers was muted |
 | [PA1](PA1-a-kept-stream-had-a-row-that-said-erased.md) | A talker of whom a stream was kept had a row that said "erased", with no buttons |
+| [PA3](PA3-the-erasing-dialog-says-for-good.md) | The dialog did not say that an erased talker is recorded again |
 | [PA4](PA4-a-revoked-colleague-kept-the-code.md) | A revoked colleague still read the captions by the meeting's code |
 | [PA6](PA6-an-erased-talker-had-a-file.md) | An erased talker who had left still had a file in the export |
 | [PA11](PA11-three-doubts-for-one-line.md) | A line that had been given away left three doubts, and a silent file |
@@ -895,7 +898,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TL6](TL6-a-lone-captioner-loses-words.md) | Live captions lose words when the only captioner's recogniser fails |
 | [TL7](TL7-late-resends-are-thrown-away.md) | The bridge throws away resent sound if the round trip is over 40 ms |
 | [TN1](TN1-a-splice-withheld-the-next-meeting.md) | A listener lost live frames at each takeover in its second meeting |
-| [TN2](TN2-a-blip-of-the-standbys-cable.md) | A blip of the standby's own cable deposes a healthy leader |
 | [TN4](TN4-a-twin-that-nobody-hears-is-ready.md) | A twin that no node hears is called ready |
 | [TN7](TN7-a-twin-that-is-no-better-takes-over.md) | A twin deposes a leader that no node hears, and then emits nothing |
 | [TO1](TO1-half-past-nine.md) | `archive delete` read 09.30 as 0.3 s after nine |

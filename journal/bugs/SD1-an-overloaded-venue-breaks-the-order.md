@@ -10,4 +10,4 @@ Found by: a tester of speed, on real processes
 
 **Left to try.** The client marks a frame that reaches it late. The check must then still judge the gateway's own mark.
 
-**Test.** None yet.
+**Test.** None. It is a figure of real processes, and no test asserts on wall-clock speed.

@@ -10,4 +10,4 @@ Found by: a tester of speed, on real processes
 
 **Left to try.** Look first when frames usually come. In a prototype the median fell by 35 ms in one room, and by 20 in 17 rooms. By itself it lost 0.8 dB in a room with no stalls, which was not traced.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_twins.py::test_a_starved_gateway_holds_frames_that_came_early_no_longer_than_a_calm_one` is an expected failure.

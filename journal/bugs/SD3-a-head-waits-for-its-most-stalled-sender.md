@@ -10,4 +10,4 @@ Found by: a tester of speed, on virtual time
 
 **Left to try.** A brief wait, both heads sending every frame, and [SD2](SD2-a-starved-gateway-holds-finished-frames.md)'s look gave 9.0 dB and 2.2% late in that model, for 240 to 290 kbps. They must stay off in a calm room. No real busy host has tried them.
 
-**Test.** None yet.
+**Test.** None. It is a mean over rooms in a model of stalls, and one room varies by more than 1 dB.

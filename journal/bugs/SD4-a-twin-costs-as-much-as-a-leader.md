@@ -10,4 +10,4 @@ Found by: a tester of speed, on real processes
 
 **Left to try.** Do not let the radio wake a twin. In a prototype 155 steps a second became 29, and its cost 48% of a leader's. Letting no beat wake it either saved 6% more, and made takeovers later.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_twins.py::test_a_twin_steps_half_as_often_as_its_leader` is an expected failure. It passed with the prototype.

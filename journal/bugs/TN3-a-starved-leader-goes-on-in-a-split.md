@@ -10,4 +10,4 @@ Found by: a tester of the live path, on real processes
 
 **Left to try.** Take the leader's patience and the twin's certainty from one number. In a starved room the successor is in doubt.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_twins.py::test_a_leader_on_the_small_side_of_a_split_stops_within_a_second_of_its_twins_takeover` is an expected failure.

@@ -12,4 +12,4 @@ Found by: the check of the promises (seed 863101), and a tester of the live path
 
 **Left to try.** Take the gateway's epoch, without its groups, before standing.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_twins.py::test_nodes_that_have_rebooted_follow_no_epoch_below_the_last` is an expected failure.

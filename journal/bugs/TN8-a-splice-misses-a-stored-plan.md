@@ -10,4 +10,4 @@ Found by: a tester of the live path, on real processes
 
 **Left to try.** Report each notice to the twin when it is sent to the archive.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_twins.py::test_a_client_that_resumes_at_the_twin_gets_a_plan_whose_answer_the_leader_never_had` is an expected failure.

@@ -12,4 +12,4 @@ Found by: the check of the promises (seed 751003), and a tester of the live path
 
 **Left to try.** Hold back the archive's `saved` of every frame from an inherited frontier's `archived` on, which `ArchiveWriter.unsaved_from` has.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_twins.py::test_a_new_twins_first_saved_of_a_frame_names_no_node_that_has_been_wiped` is an expected failure.

@@ -13,4 +13,4 @@ In the check of the promises, a twin was late at 7 of 18 lone faults, by up to 4
 
 **Left to try.** Count back from the deadline. A prototype that decided at 150 ms made no first frame late in six freezes of 16 nodes, and takes over at more short stalls. Say the term before the first step, and serve the resumes before any work for the archive.
 
-**Test.** None yet.
+**Test.** None. The time goes into the twin's own work, for which virtual time charges nothing.

@@ -13,4 +13,4 @@ In a starved room the twin did not take over at all, and the slow way did: about
 
 **Left to try.** That of [TV4](TV4-a-late-leader-keeps-the-room.md). And every wait must end before `_CURRENT_S` does: with a cap of 0.42 s, none of four takeovers went the slow way.
 
-**Test.** None yet.
+**Test.** Two expected failures: `tests/gateway/test_open_bugs_of_twins.py::test_hiccups_of_the_leader_do_not_make_the_next_takeover_late` and `tests/gateway/test_open_bugs_of_twins.py::test_in_a_starved_room_it_is_still_the_twin_that_takes_over`.

@@ -13,4 +13,4 @@ In the venue, three rooms whose gateway was on a slow machine had 1.8 to 8.8% la
 
 **Left to try.** The room belongs to the gateway that would make fewer frames late. Take the twin's patience from its own stalls alone. A prototype of that took over after 1 s, and none of 1,258 frames was late. It changes ids more often, and was not tried with two gateways that both stall.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_twins.py::test_a_leader_that_stalls_for_a_third_of_the_time_loses_the_room` is an expected failure.

@@ -10,4 +10,4 @@ Found by: a tester of a venue's day, on real processes
 
 **Left to try.** A detection that leads into a new stream, at the same node, is that stream's first words. No threshold for noises applies to it.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_the_record.py::test_a_faint_detection_that_leads_into_a_new_stream_at_its_node_is_fetched` is an expected failure. It gives the logged case to the deciding code.

@@ -10,4 +10,4 @@ Found by: a tester of a venue's day, on real processes
 
 **Left to try.** Time in which the room does not listen is never blind, and an opening clears all of `Blindness`. A prototype that ended that pause at an opening held in 4 meetings of 4.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_the_record.py::test_the_next_meetings_first_speaker_gets_no_frames_from_long_before_their_turn` is an expected failure. It passed with the prototype.

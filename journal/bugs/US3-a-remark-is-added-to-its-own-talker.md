@@ -10,4 +10,4 @@ Found by: a tester of a venue's day, on real processes
 
 **Left to try.** A person's file has one source for each moment, and the transcript reads only that. A prototype that left such a part out mended the sound files.
 
-**Test.** None yet.
+**Test.** `tests/archive/test_open_bugs.py::test_words_that_a_talkers_stream_and_their_linked_remark_both_have_are_no_louder` is an expected failure. It passed with the prototype.

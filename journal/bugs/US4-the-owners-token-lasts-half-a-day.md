@@ -10,4 +10,4 @@ Found by: a tester of a venue's day, on real processes
 
 **Left to try.** The manual's command gives `--hours`. Any answer that grants less time than was asked for says so.
 
-**Test.** None yet.
+**Test.** `tests/test_open_bugs_of_commands.py::test_the_manuals_owner_can_give_a_link_for_30_days` is an expected failure.

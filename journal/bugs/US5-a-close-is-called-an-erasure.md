@@ -10,4 +10,4 @@ Found by: a tester of a venue's day, on real processes
 
 **Left to try.** Give sound from after a stop a `why` of its own, which is no `erasing` and no hole.
 
-**Test.** None yet.
+**Test.** `tests/proxy/test_open_bugs_of_orders.py::test_a_close_that_is_slow_to_reach_the_gateway_leaves_no_gap_that_is_called_deleted` is an expected failure. It reads history's gaps, from which the export and `verify` take that word.

@@ -10,4 +10,4 @@ Found by: a tester of a venue's day, on real processes
 
 **Left to try.** Make the folder.
 
-**Test.** None yet.
+**Test.** `tests/test_open_bugs_of_commands.py::test_a_gateway_makes_the_folder_of_its_key` is an expected failure.

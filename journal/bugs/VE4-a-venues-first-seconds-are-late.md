@@ -10,4 +10,4 @@ Found by: a run of the whole venue
 
 **Left to try.** Profile a room's first seconds.
 
-**Test.** None yet.
+**Test.** None. It is a figure of real processes, and no test asserts on wall-clock speed.

@@ -10,4 +10,4 @@ Found by: a run of the whole venue
 
 **Left to try.** Leave out only a new talker's backfill, and count each room at its nodes' machine.
 
-**Test.** None yet.
+**Test.** `tests/test_open_bugs_of_commands.py::test_the_table_of_a_runs_frames_counts_a_takeovers_late_ones` is an expected failure.

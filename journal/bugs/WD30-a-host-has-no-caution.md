@@ -10,4 +10,4 @@ Found by: a reader of the documents
 
 **Left to try.** Pass it on.
 
-**Test.** None yet.
+**Test.** `tests/test_open_bugs_of_commands.py::test_a_host_takes_the_caution_that_the_known_issues_advise` is an expected failure.

@@ -10,4 +10,4 @@ Found by: the check of the promises
 
 **Left to try.** After 60 s, what is out of reach becomes a doubt, and the rest is released. That needs no new format. Later, the gateway can list each page's acknowledged segments, so that a server which has them all is sure, restarted or not.
 
-**Test.** None yet.
+**Test.** `tests/life/test_open_bugs.py::test_an_erasure_releases_the_others_speech_though_a_server_stays_dead` is an expected failure.

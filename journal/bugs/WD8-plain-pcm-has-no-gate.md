@@ -10,4 +10,4 @@ Found by: a reader of the documents
 
 **Left to try.** Gate plain PCM as the outputs are.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_the_process.py::test_plain_pcm_is_silent_while_its_talker_is` is an expected failure.

@@ -10,4 +10,4 @@ Found by: a reader of the documents
 
 **Left to try.** Take a card's delay from its driver, and flag only what is in doubt beyond that.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_open_bugs_of_the_record.py::test_a_plain_rooms_frames_are_not_all_flagged_as_of_an_unproved_date` is an expected failure.

@@ -1,0 +1,215 @@
+"""Open bugs of takeovers, on virtual time. Each has a page in journal/bugs."""
+
+import asyncio
+from collections import Counter
+from contextlib import nullcontext
+from statistics import median
+from unittest.mock import PropertyMock, patch
+
+import pytest
+
+from micmesh.events import Frame, Groups, Saved
+from micmesh.gateway.core import Gateway
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol.starvation import Starvation
+from tests.gateway.served_room import Reader, ServedRoom
+from tests.gateway.staff import listening_from_boot
+from tests.gateway.test_failover import leader_of
+from tests.gateway.test_split_rooms import (
+    cut_off_from_the_archive,
+    split,
+    standby_seat,
+    with_a_proxy_on_each_side,
+)
+from tests.gateway.test_twins import has_a_twin, late_since, paired_room
+from tests.open_bugs import BugError, demand
+
+pytestmark = [pytest.mark.slow, pytest.mark.virtual]
+
+
+def a_starved_room():
+    return patch.object(Starvation, "is_room_starved", PropertyMock(return_value=True))
+
+
+def stall_the_leader(room: StubbedRoom, *stalls_s: float, every_s: float = 0.3) -> None:
+    for for_s in stalls_s:
+        room.strike(do="pause", target="gateway", for_s=for_s)
+        room.run(every_s)
+
+
+GROWING_STALLS_S = 0.018, 0.03, 0.06, 0.09  # each is within the patience that the one before has earned
+
+
+@pytest.mark.xfail(strict=True, raises=BugError, reason="TV4: each stall that a leader survives protects it")
+def test_a_leader_that_stalls_for_a_third_of_the_time_loses_the_room() -> None:
+    with paired_room(loss=0) as (room, causes):
+        stall_the_leader(room, *GROWING_STALLS_S)
+        began_at = room.now
+        stall_the_leader(room, *[0.2] * 6, every_s=0.6)
+        demand(causes or not late_since(room, began_at), len(late_since(room, began_at)))
+
+
+@pytest.mark.xfail(strict=True, raises=BugError, reason="TV2: the twin waits four times the leader's last stall")
+def test_hiccups_of_the_leader_do_not_make_the_next_takeover_late() -> None:
+    with paired_room(loss=0) as (room, causes):
+        stall_the_leader(room, *GROWING_STALLS_S)
+        room.run(2)
+        killed_at = room.now
+        room.strike(do="kill", target="gateway")
+        room.run(2)
+        assert causes
+        demand(not late_since(room, killed_at), len(late_since(room, killed_at)))
+
+
+@pytest.mark.xfail(strict=True, raises=BugError, reason="TV3: the twin's patience outlasts its right to take over")
+def test_in_a_starved_room_it_is_still_the_twin_that_takes_over() -> None:
+    with paired_room(loss=0) as (room, causes), a_starved_room():
+        stall_the_leader(room, *GROWING_STALLS_S)
+        room.run(2)
+        room.strike(do="kill", target="gateway")
+        room.run(4)
+        assert causes
+        demand("cold" not in causes, causes)
+
+
+_OUTWAITS = pytest.mark.xfail(strict=True, raises=BugError, reason="TN3: a starved leader waits longer than its twin")
+
+
+@pytest.mark.parametrize("is_starved", [False, pytest.param(True, marks=_OUTWAITS)])
+def test_a_leader_on_the_small_side_of_a_split_stops_within_a_second_of_its_twins_takeover(is_starved: bool) -> None:
+    with paired_room(loss=0, nodes=8) as (room, causes), a_starved_room() if is_starved else nullcontext():
+        room.run(1)
+        rivalry = leader_of(room).rivalry
+        with cut_off_from_the_archive(room, room.world.faults.observer.gateway):  # which would tell it of the takeover
+            split(room, nodes_with_the_leader=3, for_s=4)
+            for _ in range(100):
+                if not causes:
+                    room.run(0.01)
+            assert causes
+            room.run(1)
+        demand(rivalry.is_in_doubt)
+
+
+@pytest.mark.xfail(strict=True, raises=BugError, reason="PA16: only the leader's memory has the mark")
+def test_a_node_that_is_marked_as_off_stays_so_after_a_takeover() -> None:
+    with paired_room(loss=0) as (room, causes):
+        room.strike(do="kill", target=5)
+        room.run(3)
+        (member,) = (member for member in room.gateway.listening.members if member.node == 5)
+        room.gateway.listening.off.mark(member)
+        room.run(2)
+        assert member in room.gateway.listening.off
+        room.strike(do="kill", target="gateway")
+        room.run(3)
+        assert causes
+        demand(member in room.gateway.listening.off)
+
+
+_ANEW = pytest.mark.xfail(strict=True, raises=BugError, reason="TN6: a booted node does not take the gateway's epoch")
+
+
+@pytest.mark.parametrize("rebooted", [5, pytest.param(6, marks=_ANEW)])
+def test_nodes_that_have_rebooted_follow_no_epoch_below_the_last(rebooted: int) -> None:
+    def epochs() -> set[int]:
+        plans = (room.node(node)._plans.newest for node in range(6) if node in room.world.processes)
+        return {plan.epoch for plan in plans if plan}
+
+    with StubbedRoom(loss=0) as room:
+        room.run(3)
+        for _ in range(3):  # each coordinator's epochs are above its predecessor's
+            room.strike(do="restart", target="coordinator")
+            room.run(2.5)
+        last, followed = min(epochs()), set[int]()
+        for node in range(rebooted):
+            room.strike(do="restart", target=node)
+        for _ in range(400):
+            room.run(0.01)
+            followed |= epochs()
+        assert max(followed) > last
+        demand(min(followed) >= last, (last, followed))
+
+
+_STAYS = pytest.mark.xfail(strict=True, raises=BugError, reason="KU13: a leader that has the archive counts as of use")
+
+
+@pytest.mark.parametrize("has_the_archive", [False, pytest.param(True, marks=_STAYS)])
+def test_a_leader_that_no_proxy_reaches_gives_way_to_a_twin_that_one_does(has_the_archive: bool) -> None:
+    with paired_room(loss=0) as (room, causes):
+        staff = listening_from_boot(room)
+        room.run(2)
+        twin, leader = standby_seat(room), room.world.faults.observer.gateway
+        staff.reaches = lambda seat: seat == twin
+        with with_a_proxy_on_each_side(), cut_off_from_the_archive(room, *([] if has_the_archive else [leader])):
+            room.run(8)
+        demand(causes)
+
+
+@pytest.mark.xfail(strict=True, raises=BugError, reason="TN8: the mirror lacks a plan that is stored and not yet told")
+def test_a_client_that_resumes_at_the_twin_gets_a_plan_whose_answer_the_leader_never_had() -> None:
+    async def story() -> None:
+        with ServedRoom([reader := Reader(only_from=False)], standby_gateway=True, talkers=1, loss=0) as room:
+            await room.serve(3)
+            room.cast.append(room.cast[0])
+            while not leader_of(room).writer._notices_in_flight:
+                await room.serve(0.005)
+            with patch.object(room.gateway, "answered"):
+                await room.serve(0.5)
+                room.strike(do="kill", target="gateway")
+            await room.serve(3)
+            reader.leave()
+            stored = {event.epoch for event in room.archived() if isinstance(event, Groups)}
+        used = {event.epoch for event in reader.got if isinstance(event, Frame)}
+        told = {event.epoch for event in reader.got if isinstance(event, Groups)}
+        demand(stored & used <= told, stored & used - told)
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=BugError, reason="TN9: the archive's old `saved` is passed on as new")
+def test_a_new_twins_first_saved_of_a_frame_names_no_node_that_has_been_wiped() -> None:
+    async def story() -> None:
+        reader = Reader(only_from=False)
+        with ServedRoom([reader], standby_gateway=True, nodes=12, talkers=1, loss=0) as room:
+            await room.serve(3)
+            with patch.object(room.gateway, "answered"):
+                await room.serve(1)
+                for node in (wiped := {*leader_of(room)._keepers.keepers}):
+                    room.strike(do="kill", target=node, disk="empty")
+                room.strike(do="kill", target="standby", for_s=0.1)
+                await room.serve(2)
+                had = len(reader.got)
+                await room.serve(3)
+                assert has_a_twin(room)
+                room.strike(do="kill", target="gateway")
+            await room.serve(4)
+            reader.leave()
+        saves = [event for event in reader.got[had:] if isinstance(event, Saved)]
+        assert saves
+        stale = [saved for saved in saves if wiped.intersection(saved.on)]
+        demand(not stale, len(stale))
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=BugError, reason="SD4: each frame and ack wakes a twin for a whole step")
+def test_a_twin_steps_half_as_often_as_its_leader() -> None:
+    with paired_room(loss=0) as (room, _):
+        room.run(1)
+        with patch.object(Gateway, "step", autospec=True, side_effect=Gateway.step) as step:
+            room.run(2)
+        steps = Counter(call.args[0].leads for call in step.call_args_list)
+        demand(steps[False] <= steps[True] / 2, steps)
+
+
+@pytest.mark.xfail(strict=True, raises=BugError, reason="SD2: a starved gateway first looks at a fixed age")
+def test_a_starved_gateway_holds_frames_that_came_early_no_longer_than_a_calm_one() -> None:
+    def median_age_s() -> float:
+        room.run(2)
+        return median(frame.emitted_at - frame.captured_at for frame, _ in room.frames[-30:])
+
+    with StubbedRoom(loss=0) as room:
+        room.run(3)
+        calm_s = median_age_s()
+        with a_starved_room():
+            starved_s = median_age_s()
+    demand(starved_s < calm_s + 0.01, (calm_s, starved_s))
