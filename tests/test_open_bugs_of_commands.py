@@ -11,9 +11,8 @@ import jwt
 import pytest
 
 from benchmarks.time_spent import frames
-from micmesh.commands import gateway, host
+from micmesh.commands import host
 from micmesh.commands.cli import main
-from micmesh.common import InputError
 from tests.documents import ROOT
 from tests.open_bugs import BugError, demand
 
@@ -25,14 +24,6 @@ def test_the_manuals_owner_can_give_a_link_for_30_days(monkeypatch, capsys) -> N
     assert main(shlex.split(command)) == 0
     claims = jwt.decode(capsys.readouterr().out.strip(), options={"verify_signature": False})
     demand(claims["exp"] > time.time() + 30 * 86_400)
-
-
-@pytest.mark.xfail(strict=True, raises=BugError, reason="US6: a gateway does not make its key's folder")
-def test_a_gateway_makes_the_folder_of_its_key(tmp_path: Path) -> None:
-    try:
-        gateway._read_keys(tmp_path / "micmesh" / "aspen.key", "aspen")
-    except InputError as error:
-        raise BugError from error
 
 
 @pytest.mark.xfail(strict=True, raises=BugError, reason="WD30: a host does not pass that option on")

@@ -8,6 +8,6 @@ Found by: a tester of the design and its libraries
 
 **Cause.** `Wire._dial` calls `loop.getaddrinfo`, with no timeout and no memory. All else dials through `names.py`, which keeps the last address.
 
-**Left to try.** Dial through `names.py`.
+**Left to try.** Dial through `names.py`. A standby that has just started knows no address, so the leader must have looked its name up beforehand, also if it never had to dial.
 
 **Test.** `tests/gateway/test_open_bugs_of_the_process.py::test_a_twin_dials_the_last_address_of_a_name_that_can_no_longer_be_looked_up` is an expected failure.

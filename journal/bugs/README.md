@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 92
+## Open: 90
 
 | Id | What happened |
 |---|---|
@@ -56,7 +56,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
 | [OT2](OT2-an-order-that-missed-its-seal.md) | A meeting whose opening missed its seal never expires, and its deletion waits |
-| [OT7](OT7-the-way-back.md) | The way back to 0.4.1 needs more than the servers' folders |
 | [PA2](PA2-a-named-remark-stays-someone-on-screens.md) | A named remark stays "Someone" on phones and screens |
 | [PA5](PA5-naming-a-remark-names-a-talker.md) | Naming a remark can name a whole talker |
 | [PA7](PA7-an-open-meetings-export-is-partial.md) | The page does not say that an open meeting's export is partial |
@@ -90,7 +89,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [US3](US3-a-remark-is-added-to-its-own-talker.md) | A remark is added to its own talker's stream in the export |
 | [US4](US4-the-owners-token-lasts-half-a-day.md) | A link that was asked for 30 days lasts 12 hours, with no word |
 | [US5](US5-a-close-is-called-an-erasure.md) | A slow close is called an erasure |
-| [US6](US6-the-gateways-folder.md) | The manual's gateway does not start on a new machine |
 | [VE3](VE3-late-takeovers-link-the-wrong-talkers.md) | In a venue with late rooms and takeovers, links name the wrong talker |
 | [VE4](VE4-a-venues-first-seconds-are-late.md) | When all rooms open at once, their first seconds are late |
 | [VE7](VE7-the-table-of-time-hides-takeovers.md) | `benchmarks.time_spent` hides a takeover's late frames |
@@ -184,7 +182,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 901
+## Fixed: 903
 
 | Id | What happened |
 |---|---|
@@ -724,6 +722,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [OT4](OT4-a-lost-room-track-passed-verify.md) | A saved room track was lost, and `verify` passed |
 | [OT5](OT5-a-lost-meeting-was-called-whole.md) | A meeting that a restore had lost had an empty transcript that was called whole |
 | [OT6](OT6-the-status-of-verify.md) | `verify` exited with 2 for a silent server, and for a room with no sound |
+| [OT7](OT7-the-way-back.md) | The way back to 0.4.1 needed more than the servers' folders |
 | [P60](P60-a-talker-who-broke-in-was-muted.md) | A talker who broke in on the loudspeakers was muted |
 | [PA1](PA1-a-kept-stream-had-a-row-that-said-erased.md) | A talker of whom a stream was kept had a row that said "erased", with no buttons |
 | [PA3](PA3-the-erasing-dialog-says-for-good.md) | The dialog did not say that an erased talker is recorded again |
@@ -982,6 +981,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [UP7](UP7-a-long-name-ended-the-venue.md) | A long name in `--rooms-file` ended every process that read it |
 | [UP8](UP8-an-upgrade-releases-a-doubt.md) | An upgrade with an empty folder released sound that was in doubt |
 | [UP9](UP9-the-backup-had-no-orders.md) | The manual's backup had no orders |
+| [US6](US6-the-gateways-folder.md) | The manual's gateway did not start on a new machine |
 | [V1](V1-a-routine-kept-the-old-room-key.md) | A routine kept the old room key |
 | [V2](V2-verify-judged-another-copy.md) | `verify` judged another copy than a reader gets |
 | [V3](V3-a-mute-waited-for-the-chores.md) | A mute waited for the gateway's chores |

@@ -1,13 +1,13 @@
-# US6: The manual's gateway does not start on a new machine
+# US6: The manual's gateway did not start on a new machine
 
-State: open
+State: fixed
 
 Found by: a tester of a venue's day, on real processes
 
 **How it showed.** It exited with 2: "cannot write /var/lib/micmesh/aspen.key".
 
-**Cause.** The gateway does not make its key's folder, as the other parts do. The systemd unit hides that.
+**Cause.** The gateway did not make its key's folder, as the other parts do. The systemd unit hid that.
 
-**Left to try.** Make the folder.
+**Fix.** It makes that folder.
 
-**Test.** `tests/test_open_bugs_of_commands.py::test_a_gateway_makes_the_folder_of_its_key` is an expected failure.
+**Test.** `tests/test_gateways_folder.py`.

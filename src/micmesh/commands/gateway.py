@@ -87,6 +87,10 @@ def _journal_of(key: Path) -> Path:
 
 def _read_keys(key: Path, room: str) -> tuple[Keyring, RosterFile]:
     """A roster that is missing or damaged comes back from the nodes."""
+    try:
+        key.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"cannot make the folder {key.parent}: {error.strerror}") from None
     identity, file = read_identity(key), RosterFile(key)
     roster = verified(file.signed) or Roster(room, identity.public_key, 0, os.urandom(16))  # never a room key of old
     if roster.gateway != identity.public_key:
