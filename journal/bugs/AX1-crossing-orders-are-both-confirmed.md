@@ -16,4 +16,4 @@ Found by: a tester of access, on real processes
 
 **Left to try.** The leader takes one opening, and refuses the other. Elsewhere: write, read again, and answer 409 or `stands` if a crossing fact has turned up, as [a verdict](AX4-an-erase-after-a-confirmed-keep.md) now does. An erased name goes wherever a merge has copied it.
 
-**Test.** Three expected failures: `tests/proxy/test_open_bugs_of_orders.py::test_of_two_openings_that_cross_at_most_one_is_confirmed`, `tests/proxy/test_open_bugs_of_orders.py::test_a_merge_that_crosses_an_erasure_does_not_keep_the_erased_name` and `tests/proxy/test_open_bugs_of_pages.py::test_of_two_corrections_that_cross_at_most_one_is_confirmed`.
+**Test.** Three expected failures: `tests/proxy/test_open_bugs_of_orders.py::test_of_two_openings_that_cross_at_most_one_is_confirmed`, `tests/proxy/test_open_bugs_of_orders.py::test_a_merge_that_crosses_an_erasure_does_not_keep_the_erased_name` and `tests/proxy/test_open_bugs_of_pages.py::test_of_two_corrections_that_cross_one_is_refused`.

@@ -10,4 +10,4 @@ Found by: a tester of the limits, on real processes
 
 **Left to try.** State the limit, and refuse at one place, with a reason that says to use `forgot=`.
 
-**Test.** `tests/gateway/test_open_bugs_of_the_process.py::test_a_resume_that_names_420_streams_gets_an_answer` is an expected failure.
+**Test.** `tests/gateway/test_open_bugs_of_the_process.py::test_a_resume_that_names_420_streams_is_served_or_told_what_to_do` is an expected failure.

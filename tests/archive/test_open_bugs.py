@@ -65,14 +65,14 @@ async def greet_and_stop_reading(listener: socket.socket) -> socket.socket:
     connection, _ = await loop.sock_accept(listener)
     await loop.sock_sendall(connection, b"INFO " + json.dumps(info).encode() + b"\r\n")
     login = b""
-    while not login.endswith(b"PING\r\n"):
-        login += await loop.sock_recv(connection, 4096)
+    while not login.endswith(b"PING\r\n") and (data := await loop.sock_recv(connection, 4096)):
+        login += data
     await loop.sock_sendall(connection, b"PONG\r\n")
     return connection
 
 
 @pytest.mark.xfail(strict=True, raises=BugError, reason="DN1: after a plain close, the kernel goes on sending")
-def test_a_write_that_was_given_up_does_not_arrive_afterwards() -> None:
+def test_a_write_that_was_given_up_does_not_arrive_afterwards(monkeypatch: pytest.MonkeyPatch) -> None:
     """A full window stands for the cable: either way the bytes wait in the sender's kernel."""
     sound = bytes(12_000) + b"its end"
 
@@ -88,16 +88,17 @@ def test_a_write_that_was_given_up_does_not_arrive_afterwards() -> None:
             listener.listen()
             listener.setblocking(False)
             writer = NatsConnection(f"nats://127.0.0.1:{listener.getsockname()[1]}", "", None)
-            server = asyncio.create_task(greet_and_stop_reading(listener))
-            while not writer.is_connected:
-                await (writer.dial() or asyncio.sleep(0.01))
-            with await server as connection:
+            connection, _ = await asyncio.gather(greet_and_stop_reading(listener), writer.dial())
+            assert writer.is_connected
+            with connection:
                 await writer._call(write_and_give_up)
                 assert not writer.is_connected
-                arrived = b""
+                arrived, loop = b"", asyncio.get_running_loop()
                 with suppress(ConnectionError):
-                    while data := await asyncio.get_running_loop().sock_recv(connection, 2**16):
+                    while sound not in arrived and (data := await loop.sock_recv(connection, 2**16)):
                         arrived += data
                 return arrived
 
+    monkeypatch.setattr("micmesh.archive.nats_connection.TIMEOUT_S", 60)  # for the login
+    monkeypatch.setattr("micmesh.archive.nats_connection._CLOSE_WITHIN_S", 60)
     demand(sound not in asyncio.run(story()))

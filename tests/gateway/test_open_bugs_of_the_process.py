@@ -27,6 +27,13 @@ from tests.gateway.test_twin_wire import End
 from tests.open_bugs import BugError, demand
 from tests.ports import reserved_port
 
+UPGRADE = {
+    "Upgrade": "websocket",
+    "Connection": "Upgrade",
+    "Sec-WebSocket-Version": "13",
+    "Sec-WebSocket-Key": "AAAAAAAAAAAAAAAAAAAAAA==",
+}
+
 
 @pytest.mark.xfail(strict=True, raises=BugError, reason="LT4, TN5: aiohttp's cache of handlers holds the old gateway")
 def test_a_deposed_gateways_sound_leaves_its_memory() -> None:
@@ -47,17 +54,16 @@ def test_a_deposed_gateways_sound_leaves_its_memory() -> None:
 
 
 @pytest.mark.xfail(strict=True, raises=BugError, reason="LT6: the proxy takes a longer request than the gateway")
-def test_a_resume_that_names_420_streams_gets_an_answer() -> None:
+def test_a_resume_that_names_420_streams_is_served_or_told_what_to_do() -> None:
     streams = ",".join(f"{5_368_709_100_000_000 + number}-1800000000001-lotkd0p:1" for number in range(420))
 
     async def story() -> None:
         async with venue(ScriptedRoom()) as access, aiohttp.ClientSession() as session:
             url = URL(f"{access.url}/v1/rooms/aspen/live?from={streams}&saved={streams}", encoded=True)
             try:
-                await (await session.ws_connect(url)).close()
-            except aiohttp.WSServerHandshakeError as refusal:
-                assert 400 <= refusal.status < 500
-            except aiohttp.ServerDisconnectedError as error:
+                async with session.get(url, headers=UPGRADE) as answer:
+                    demand(answer.status == 101 or "forgot=" in await answer.text(), answer.status)
+            except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError) as error:
                 raise BugError from error
 
     asyncio.run(story())

@@ -5,9 +5,11 @@ import re
 from contextlib import suppress
 from functools import partial
 
+import aiohttp
 import pytest
 from playwright.async_api import expect
 
+from micmesh import vital
 from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.proxy.transcripts import library
@@ -21,31 +23,34 @@ from tests.proxy.test_pages_after_an_erasure import REMARK, _unjudged_remarks, m
 __all__ = ["_unjudged_remarks", "hall", "servers"]
 
 pytestmark = pytest.mark.slow
-BUDGET = {"text": "budget"}
+BUDGET, SEARCHES = {"text": "budget"}, ("meetings", "transcripts")
+NOTICE_OF_A_DOUBT = 'document.querySelector("#notice").textContent.match(/.*(decid|doubt|withheld).*/)?.[0]'
 
 
 @pytest.mark.xfail(strict=True, raises=BugError, reason="AX7: each proxy compares `was` with its own reading")
-def test_of_two_corrections_that_cross_at_most_one_is_confirmed(hall, monkeypatch) -> None:
+def test_of_two_corrections_that_cross_one_is_refused(hall, monkeypatch) -> None:
     correct, both_have_read = library.Library.correct, asyncio.Barrier(2)
 
     async def once_both_have_read(*arguments):
-        await both_have_read.wait()
+        await vital.within(both_have_read.wait(), 60)
         return await correct(*arguments)
 
     async def story() -> None:
-        async with hall.running(), hall.proxy() as one, hall.proxy() as other:
-            clients = Client(one, SECRET), Client(other, SECRET)
-            await one_line(hall, clients[0])
-            for client in clients:
-                (line,) = await hall.transcript(client)
+        async with hall.running(), hall.proxy() as one, hall.proxy() as other, aiohttp.ClientSession() as session:
+            await one_line(hall, Client(one, SECRET))
+            for url in (one, other):
+                (line,) = await hall.transcript(Client(url, SECRET))
+
+            async def status_of(url: str, text: str) -> int:
+                """It asks once, since a second try would read the other's correction."""
+                path = "/".join([url, "v1", *hall.meeting, "transcript", line["id"]])
+                body, headers = {"text": text, "was": line["text"]}, {"Authorization": f"Bearer {SECRET}"}
+                async with session.patch(path, json=body, headers=headers) as answer:
+                    return answer.status
+
             monkeypatch.setattr(library.Library, "correct", once_both_have_read)
-            path = *hall.meeting, "transcript", line["id"]
-            corrections = (
-                client.request("PATCH", *path, body={"text": text, "was": line["text"]})
-                for client, text in zip(clients, ("budget", ""), strict=True)
-            )
-            answers = await asyncio.gather(*corrections, return_exceptions=True)
-            demand(any(isinstance(answer, InputError) for answer in answers), answers)
+            statuses = await asyncio.gather(status_of(one, "budget"), status_of(other, ""))
+            demand(409 in statuses, statuses)
 
     asyncio.run(story())
 
@@ -56,7 +61,7 @@ def test_a_search_for_a_word_of_the_title_and_a_spoken_one_finds_the_meeting(hal
         async with hall.running(), hall.proxy() as url:
 
             async def finds(words: str) -> bool:
-                answers = [await client.request("GET", path, q=words) for path in ("meetings", "transcripts")]
+                answers = [await eventually(partial(client.request, "GET", path, q=words)) for path in SEARCHES]
                 return any(meeting["id"] == hall.meeting[-1] for answer in answers for meeting in answer["meetings"])
 
             await one_line(hall, client := Client(url, SECRET))
@@ -115,15 +120,25 @@ def test_the_page_says_that_an_open_meetings_export_is_partial(hall) -> None:
 def test_the_page_refuses_an_export_with_a_doubt_in_its_own_words(hall) -> None:
     async def story() -> None:
         async with meeting_of(hall, "701", REMARK) as (page, owner):
-            talkers = (await owner.request("GET", *hall.meeting))["talkers"].values()
-            (own,), (remark,) = (talker["streams"] for talker in talkers)
+
+            async def talkers() -> list[list[str]]:
+                return [talker["streams"] for talker in (await owner.request("GET", *hall.meeting))["talkers"].values()]
+
+            async def is_linked() -> bool:
+                return len(await talkers()) == 1
+
+            async def leaves_a_doubt() -> bool:
+                with suppress(InputError):
+                    await owner.request("DELETE", *hall.meeting, "talkers", own)
+                return bool((await owner.request("GET", *hall.meeting))["doubts"])
+
+            (own,), (remark,) = await talkers()
             hall.room.link(remark, own)
+            await eventually(is_linked)
             await close_and_show(hall, page, owner)
-            with suppress(InputError):  # it leaves a doubt
-                await owner.request("DELETE", *hall.meeting, "talkers", own)
-            await expect(page.locator("#doubts li")).to_have_count(1)
+            await eventually(leaves_a_doubt)
             await page.click("[data-do=export]")
-            await expect(notice := page.locator("#notice")).not_to_be_empty()
-            demand("micmesh " not in await notice.inner_text(), await notice.inner_text())
+            notice = await (await page.wait_for_function(f"() => {NOTICE_OF_A_DOUBT}")).json_value()
+            demand("micmesh " not in notice, notice)
 
     asyncio.run(story())
