@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 90
+## Open: 91
 
 | Id | What happened |
 |---|---|
@@ -24,6 +24,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [HS5](HS5-a-meeting-opened-in-an-outage.md) | A meeting that follows a close within one outage of the phones can lack its first 13 s |
 | [JD1](JD1-a-long-jams-sound-stays-on-the-nodes.md) | After a long jam, its sound stays on the nodes' disks for longer than it did |
 | [KD3](KD3-a-stall-makes-a-node-write.md) | A stall of the machine can make a node write its sound |
+| [KD4](KD4-a-starved-room-is-slow-to-find-the-next-talker.md) | A starved room can lack the next meeting's talker for over 10 s |
 | [KN14](KN14-what-an-erasure-cannot-do.md) | Limits of erasing and muting that were listed as faults |
 | [KN16](KN16-a-room-stays-ahead.md) | A room whose clock got ahead stays ahead |
 | [KN21](KN21-a-saved-came-two-minutes-late.md) | A few `saved` came over two minutes late |
