@@ -1194,5 +1194,8 @@ A review of ec6774fb listed these. The verdicts are those of whoever put them ba
 | 13 | One more case excused, or reversed, in seven checks | `assert_seamless` lets only a twin's own takeover repeat nothing, where the last takeover had decided for all. The explorer's client holds an `end` back only while it lacks a frame that another gateway published. The other five are unchanged. | Yes for `assert_seamless`, outside twins. Yes for the alarms: `woken_late` is a part of what `processors_short` said. **No** for the rest. The client is still easier by that case. A silent frame may name a node that was not heard, and one link may name a stream with no frame, as the documents say. The old demands of stitching and of YO2 contradict those of T10 and HO5 for the same input. |
 | 14 | CI's limit of 1,200 s; processor time; scratch in memory | Unchanged. Those limits only end a test that hangs, and the old ones failed by chance. The promised times are asked in rows 8 to 10. A slow sync is scripted there and in `proxy/test_prompt_stops.py`. | **No.** A test that took three times as long would pass, and CI meets no slow disk by chance. |
 | 15 | `audit/chair.py`, `truth.py`, `@blindly` | Unchanged. `truth.py` and the 49 uses of `@blindly` are as at f19b7a90, and the chair is row 4's. | Yes. They are still easier than at 7da82d50, as [their rows](#ten-checks-that-had-got-easier-since-7da82d50) say. |
+
+The first judge's new rules were tried on seven chaired rooms of `benchmarks.stubbed_audit`, four of which ended with a standing doubt. It counted the same breaches as that of ec6774fb in each. Three of those four had frames that the archive's reading lacked, by both judges, which was not traced.
+The strict judge's new rules have met only planted records.
 `tests/gateway/test_starved_second_look.py` allowed one seeded room 10% of late frames. Six rooms have from 85 to 138 of 1,247 at ec6774fb, and from 98 to 137 with the purse, against a limit of 124. The share is now taken over four rooms, with the same limit.
 Its other demands are as they were, and those on saving are now made of all four. The added rooms showed [KD4](bugs/KD4-a-starved-room-is-slow-to-find-the-next-talker.md).
