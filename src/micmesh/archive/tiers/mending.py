@@ -30,12 +30,13 @@ from micmesh.archive.tiers.slots import (
     day_of,
     greatest,
     pages_of,
+    tag_of,
     time_of,
     time_of_day,
 )
 from micmesh.archive.tiers.texts import LONGEST_S, hour_of
 from micmesh.archive.union import ArchiveUnreachableError, Union, by_name
-from micmesh.orders.spans import Moments
+from micmesh.orders.spans import Moment, Moments
 
 _ERASURES_A_REQUEST = 500
 
@@ -105,12 +106,13 @@ async def scrub_day(
             await _ask_all(union, [*replies], Check(block))
         replies = await _ask_all(union, [*replies], survey)
     moved = {it.slot.block for catalogue in (await union.catalogues(day)).values() for it in catalogue}
-    known = Moments(union.orders.ledger.extents.values())
+    extents = {tag_of(take): extent for take, extent in union.orders.ledger.extents.items()}
     for block in blocks:
         held = {server: reply.blocks.get(block, Block()) for server, reply in replies.items()}
         findings.flaws |= {(union.replicas[server].name, flaw) for server, it in held.items() for flaw in it.flaws}
         findings.segments += _owed(held) * (block in moved)
-        is_odd = len({frozenset(it.digests) for it in held.values()}) > 1 or not known & time_of(pages_of(block))
+        is_odd = len({frozenset(it.digests) for it in held.values()}) > 1
+        is_odd |= any(_may_have_unknown_sound(block, it, extents) for it in held.values())
         if (is_odd and block in moved) or any(it.flaws for it in held.values()):
             await _mend(union, block, held, erasures, findings, repair)
     digests = [it.hours for it in replies.values()]
@@ -121,6 +123,19 @@ async def scrub_day(
         await _ask_all(union, [*replies], survey)
     if failed := {*servers} - replies.keys():
         raise ArchiveUnreachableError(union.movers.explain(failed))
+
+
+def _may_have_unknown_sound(number: int, block: Block, extents: Mapping[str, Moment]) -> bool:
+    """Returns whether any of its pages lies outside its own take's extent. The `extents` are by tag.
+
+    No erasure and no retention would reach that page. A slot of several takes does not say which they are.
+    """
+    for tag, counts in block.owed.items():
+        pages = [page for page, count in zip(pages_of(number), counts, strict=False) if count]
+        known = [extents[tag]] if tag in extents else []
+        if tag != SOUNDLESS and time_of(pages) - known:
+            return True
+    return False
 
 
 async def scrub_orders(union: Union, among: Iterable[int], findings: Tally, *, repair: bool) -> None:

@@ -98,6 +98,7 @@ class Mover:
         self._texts = CataloguedTexts(replica, store.texts)
         self._orders = store.orders_of(replica, self, notary=notary or Notary())
         self._copied: set[tuple[int, int]] = set()  # files, by number and size
+        self._expected: dict[Slot, Entry] = {}  # what the store had once those were copied. It may be restored since.
         self._copied_growing: dict[int, float] = {}  # by number, the last file's `growing_s` when it was copied
         self._added: list[Segment] = []
         self._flawed_days: set[int] = set()
@@ -163,6 +164,7 @@ class Mover:
 
     async def store_sound(self, time: Moments) -> list[Entry]:
         """See `order_copies.Sound`."""
+        await self._refill(time)
         files = [it for it in await self._files.files() if (it.number, it.size_bytes) not in self._copied]
         held = [sure(await self._files.labels_in(it)) for it in files]
         for block in sorted({slot.block for its in held for slot in _by_slot(its)}):
@@ -213,6 +215,7 @@ class Mover:
     async def tend(self, checked: int | None = None) -> None:
         """Sweeps and surveys the next day in turn. Any number as `checked` picks an object, which is read whole."""
         await self._start()
+        await self._refill()
         self._untended = self._untended or sorted(await self._store.days() | sure(await self._replica.days()))
         if self._untended:
             day = await self._sweep_day(self._untended.pop(), Erasures())
@@ -221,10 +224,26 @@ class Mover:
             if checked is not None and day.texts:
                 await self._texts.read(day.texts[checked % len(day.texts)].hour)
 
+    async def _refill(self, time: Moments | None = None) -> None:
+        """Copies again what the store has lost of the sound that is still in NATS: that of some time, or all."""
+        for number in sorted({slot.day for slot in self._expected}):
+            if time is not None and not time & time_of_day(number):
+                continue
+            hot = {page // PAGES_A_BLOCK for page in sure(await self._replica.pages(number))}
+            self._expected = {  # the catalogue has the others
+                slot: entry for slot, entry in self._expected.items() if slot.day != number or slot.block in hot
+            }
+            for block in sorted({entry.slot.block for entry in self._lost_in(await self._store.day(number))}):
+                await self._copy(block, {}, believes=True)
+
+    def _lost_in(self, day: Day) -> list[Entry]:
+        """Returns the entries that the store has had of that day, and has no more."""
+        return [entry for entry in self._expected.values() if entry.slot.day == day.number and day.lacks(*entry)]
+
     async def _start(self) -> None:
         """A server that has lost its disk finds again what its store has."""
         if (view := sure(await self._replica.look())).boot != self._started_for:
-            days, self._copied = await self._store.days(), set()
+            days, self._copied, self._expected = await self._store.days(), set(), {}
             due = {*sorted(days)[-_NEWEST_DAYS:], *(days - sure(await self._replica.days()))}
             due.update([it for it in sorted(days - due) if not await self._texts.is_catalogued(it)])
             await self._store.try_each(partial(self._sweep_day, day, Erasures()) for day in sorted(due))
@@ -287,7 +306,10 @@ class Mover:
         for segment in added:
             offers[Slot.of(segment.label)].append((segment.label, partial(_if_intact, segment)))
         slots = sorted((it for it in offers if it.block == block), key=lambda it: (it.tag == SOUNDLESS, it))
-        return {slot: await self._store.merge(slot, offers[slot], believes=believes) for slot in slots}
+        kept = {slot: await self._store.merge(slot, offers[slot], believes=believes) for slot in slots}
+        self._expected = {slot: entry for slot, entry in self._expected.items() if slot.block != block}
+        self._expected |= {slot: Entry(slot, name.mask, name.counts) for slot, name in kept.items() if name}
+        return kept
 
     async def _evict(self, files: list[File]) -> bool:
         """Returns whether they had anything."""
@@ -356,6 +378,7 @@ class Mover:
     async def _survey(self, day: Day, erasures: Sequence[Erasure] = ()) -> dict[int, Block]:
         entries, blocks, store = await self._catalogue(day), defaultdict[int, Block](Block), self._store
         day = replace(day, erasures=day.erasures | erasures)
+        entries += self._lost_in(day)
         for name in day.names:
             (block := blocks[name.slot.block]).digests.add(name.digest)
             if name in store.damaged:

@@ -27,7 +27,7 @@ class Slot(NamedTuple):
         """Erasing must never move a segment to another slot, or its own would seem to have lost it."""
         streams = *label.audible, *label.emptied, *(run.stream for run in label.settled)
         takes = set(map(take_of, streams))
-        tag = MIXED if len(takes) > 1 else _tag(takes.pop()) if takes else SOUNDLESS
+        tag = MIXED if len(takes) > 1 else tag_of(takes.pop()) if takes else SOUNDLESS
         return Slot(label.page // PAGES_A_BLOCK, tag)
 
     @property
@@ -71,7 +71,7 @@ def digest_of(data: bytes) -> str:
     return hashlib.blake2b(data, digest_size=10).hexdigest()
 
 
-def _tag(take: str) -> str:
+def tag_of(take: str) -> str:
     return digest_of(take.encode())
 
 
@@ -125,7 +125,7 @@ class Erasures:
         return Erasures(Erasure(*key, tuple(places & time)) for key, places in self._places.items())
 
     def in_slot(self, slot: Slot) -> "Erasures":
-        its = Erasures(it for it in self if slot.tag in (MIXED, _tag(it.take)))
+        its = Erasures(it for it in self if slot.tag in (MIXED, tag_of(it.take)))
         return its and its.within(time_of(pages_of(slot.block)))
 
     def void_pages(self, slot: Slot) -> set[int]:
@@ -134,7 +134,7 @@ class Erasures:
         No server owes a slot's segments in such a page. It may drop them, and they are neither counted nor compared.
         """
         if slot not in self._void:
-            whole = (it for it in self if not it.only and slot.tag in (SOUNDLESS, _tag(it.take)))
+            whole = (it for it in self if not it.only and slot.tag in (SOUNDLESS, tag_of(it.take)))
             gone = Moments(span for it in whole for span in it.places)
             self._void[slot] = {
                 it for it in pages_of(slot.block) if gone and not time_of([it]) - (gone & time_of([it]))

@@ -93,7 +93,7 @@ def run(arguments: argparse.Namespace) -> int:
         if arguments.room is not None:
             await spans.require_room(store, arguments.room)
         status = 0
-        if isinstance(store, Servers) and arguments.action in (list_held, verify):
+        if isinstance(store, Servers) and not is_for_a_proxy:  # a meeting's own orders say what it should have
             for room in [arguments.room] if arguments.room else await store.rooms():
                 if why := await store.unread_store(room):
                     warn(f"No server has been able to read the store of room {room}, which may have more: {why}.")
@@ -108,7 +108,8 @@ def run(arguments: argparse.Namespace) -> int:
 
     source, token = arguments.source, os.environ.get("MICMESH_ARCHIVE_TOKEN")
     store: Store = Servers(source.split(","), token) if "://" in source else RunCopy(Path(source))
-    if isinstance(store, Servers) and not getattr(arguments, "meeting", None):
+    is_for_a_proxy = bool(getattr(arguments, "meeting", None))
+    if isinstance(store, Servers) and not is_for_a_proxy:
         store.sight = "doubted"  # the archive's own token is how a person hears what they must decide
     gc.freeze()
     gc.set_threshold(50_000)  # a page is 20,000 objects, and has no cycles

@@ -85,6 +85,9 @@ async def delete(store: Store, arguments: argparse.Namespace) -> int:
         raise failure
     if failure:
         return 1
+    if not arguments.stream and (left := await _frames_left(servers, room, span)):
+        warn(f"{left} frames of {span} are still there. Run `micmesh archive scrub`, and then delete them again.")
+        return 1
     print(f"deleted {frames} frames of {room}, {span}{track}")
     streams = (await servers.summary(room)).streams.values()
     if is_short := is_short or (span.stop < asked.stop < math.inf and not all(it.ended for it in streams)):
@@ -93,6 +96,15 @@ async def delete(store: Store, arguments: argparse.Namespace) -> int:
         warn(f"The archive lacks the end of {', '.join(unfinished)}, so more may be saved. Delete it again then.")
     is_short |= bool(unfinished)
     return await _tell_of_the_silent(servers, room, "still has the sound, unreadable") or int(is_short)
+
+
+async def _frames_left(servers: Servers, room: str, span: Span) -> int:
+    """Returns how many frames of that span can still be read, as those of a restored take that no order names."""
+    count = 0
+    async for recorded in spans.recorded_of(servers, room, span):
+        if isinstance(recorded, spans.Kept) and span.start <= recorded.frame.captured_at < span.stop - FRAME_S:
+            count += 1
+    return count
 
 
 async def _track_in_words(store: Store, room: str, held: Span, doomed: dict[str, Moments]) -> str:

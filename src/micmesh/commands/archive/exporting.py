@@ -60,6 +60,7 @@ async def export_span(store: Store, arguments: argparse.Namespace) -> int:
             ledger = (await store.orders(room)).ledger
             unheard |= unheard_in(it for it in map(ledger.meeting, ledger.changed) if not it.is_deleted)
             missing.is_saving = asked.stop < math.inf and may_yet_be_saved(ledger, asked, span.stop, asked_at)
+            missing.is_saving |= room in store.awaiting_stores  # more may come from there
     missing.gone = (unheard & [(asked.start, asked.stop)]).spans
     erased = set[int]()
     if isinstance(store, Servers):
