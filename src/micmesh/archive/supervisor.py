@@ -32,6 +32,7 @@ _LEAST_TO_RESTART_BYTES = 12 << 20
 _LEAST_LIFE_S = 10.0  # a disk that fails with room to spare is tried no more often
 _LOOK_EVERY_S = 0.2
 _ASK_EVERY_S = 1.0
+_RELOADS_A_CHANGE = 2  # NATS serves an account's imports only from the reload after the one that adds it
 _WRITE_FAILED = "write error"
 
 _log = logging.getLogger(__name__)
@@ -46,7 +47,7 @@ class Supervisor:
         has_changed: Callable[[], bool] = bool,
     ) -> None:
         """`command` writes the server's settings, and gives its command line. `has_changed` asks for them anew."""
-        self._has_changed, self._is_outdated = has_changed, False
+        self._has_changed, self._reloads_due = has_changed, 0
         self._replaces = ""  # when the server had loaded the settings that it was last told to replace
         self._command = command
         self._folder = folder
@@ -117,12 +118,14 @@ class Supervisor:
         share_bytes, left_bytes = self._share_bytes, self._allowed_bytes - self._stored_bytes
         # It refuses a whole reload for one bad file, such as a certificate whose key has yet to be renewed.
         loaded_at = self._ask("/varz").get("config_load_time", self._replaces)
-        self._is_outdated |= self._has_changed() or loaded_at == self._replaces
-        if self._is_outdated or share_bytes > max(2 * left_bytes, _LEAST_RAISE_BYTES):
+        if self._has_changed() or loaded_at == self._replaces:
+            self._reloads_due = _RELOADS_A_CHANGE
+        if self._reloads_due or share_bytes > max(2 * left_bytes, _LEAST_RAISE_BYTES):
             allowed_bytes = self._stored_bytes + max(share_bytes, left_bytes)
             with suppress(OSError):
                 self._command(Supervision(self._port, allowed_bytes))
-                self._allowed_bytes, self._is_outdated, self._replaces = allowed_bytes, False, loaded_at
+                self._allowed_bytes, self._replaces = allowed_bytes, loaded_at
+                self._reloads_due = max(self._reloads_due - 1, 0)
                 server.send_signal(signal.SIGHUP)
 
     def _tend_the_reserve(self) -> None:

@@ -5,6 +5,7 @@ import re
 from pathlib import Path
 
 from micmesh.archive.servers import escaped
+from micmesh.client.failover import parse_urls
 from micmesh.common import InputError
 
 _LONGEST_NAME = 229  # a file's name has up to 255 bytes, and a server adds 26
@@ -33,6 +34,11 @@ def read_rooms(path: Path) -> dict[str, str]:
             raise InputError(f"line {number} of {path} must name one more room, {form}")
         if is_too_long(room):
             raise InputError(f"the name in line {number} of {path} is too long")
+        try:
+            if url:  # a server has no use for it, but must not take a file that the proxy refuses
+                parse_urls(url)
+        except InputError as error:
+            raise InputError(f"line {number} of {path} must name one room: {error}") from None
         rooms.update({room: url} if room else {})
     if not rooms:
         raise InputError(f"{path} names no room")
