@@ -424,6 +424,33 @@ def test_spreading_the_archive_removes_no_copy_that_it_has_not_copied(tmp_path: 
     assert len(list(tmp_path.rglob("micmesh-hall-segments"))) == 3
 
 
+@pytest.mark.parametrize("cut_in", ["rename", "rmtree"])
+def test_a_spreading_that_is_cut_short_as_it_removes_its_spares_does_not_copy_again(
+    tmp_path: Path, cut_in: str
+) -> None:
+    """QO8: a server cannot run on half of its folder."""
+
+    def remove_half(folder: Path) -> None:
+        (folder / "store").rmdir()
+        raise InterruptedError
+
+    def rename_one(folder: Path, name: Path) -> None:
+        folder.replace(name)
+        raise InterruptedError
+
+    for index in range(3):
+        (tmp_path / f"archive-{index}/store").mkdir(parents=True)
+    arguments = Namespace(room="main", disk=tmp_path, interface="lo", heads="auto", hosts="alder,birch,cedar")
+    cut = patch("shutil.rmtree", remove_half) if cut_in == "rmtree" else patch.object(Path, "rename", rename_one)
+    copy, idle = AsyncMock(), lambda *_: asyncio.sleep(9)
+    with patch.multiple(host._Host, _archive_server=idle, _copy_among=copy, _require_all=AsyncMock()):
+        with cut, pytest.raises(InterruptedError):
+            asyncio.run(host._Host(arguments)._spread_the_archive(""))
+        copy.reset_mock()
+        asyncio.run(host._Host(arguments)._spread_the_archive(""))
+    assert not copy.called and [folder.name for folder in tmp_path.glob("archive-?*/")] == ["archive-0"]
+
+
 @pytest.mark.slow
 def test_a_deletion_that_is_given_again_destroys_nothing_more(servers: Servers, capsys: Printed) -> None:
     """The first moves the oldest frame, from which +SECONDS counts."""
