@@ -47,6 +47,23 @@ def test_a_server_refuses_to_start(line, tmp_path, monkeypatch, capsys):
         main([*line.split(), "--no-tls"])
 
 
+@pytest.mark.parametrize("line", [f"{DOOR} aspen=http://127.0.0.1:1 {NEAR}", "captioner"])
+@pytest.mark.parametrize("is_an_option", [True, False], ids=["--recogniser", "MICMESH_RECOGNISER"])
+def test_a_server_sends_no_sound_to_a_recogniser_without_tls(line, is_an_option, tmp_path, monkeypatch, capsys):
+    def start(*_, **__):
+        raise AssertionError("it has started")
+
+    for what in "door._try_recogniser", "door.log_as_json", "captioner.load_recogniser":
+        monkeypatch.setattr(f"micmesh.commands.{what}", start)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("MICMESH_RECOGNISER", "" if is_an_option else "http://alder:8000/v1#small")
+    words = [*line.split(), *(["--recogniser", "http://alder:8000/v1#small"] if is_an_option else [])]
+    assert main(words) == 2 and "TLS" in capsys.readouterr().err
+    for allowed in ["--no-tls"], ["--recogniser", "https://alder:8000/v1"], ["--recogniser", "http://localhost:1/v1"]:
+        with pytest.raises(AssertionError, match="it has started"):
+            main([*words, *allowed])
+
+
 def test_a_gateway_needs_all_three_servers_of_an_archive_on_other_machines(capsys):
     assert main(["gateway", "aspen", "--archive", "tls://alder:4222", "--interface", "none"]) == 2
     assert "all three" in capsys.readouterr().err

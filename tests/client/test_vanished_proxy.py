@@ -8,6 +8,7 @@ from pathlib import Path
 import aiohttp
 
 from micmesh.client import Client
+from micmesh.client.probing import probed
 
 
 def test_the_manuals_ffmpeg_command_gives_up_a_silent_connection() -> None:
@@ -34,3 +35,11 @@ def test_a_request_that_may_take_any_time_probes_its_connection() -> None:
             return await client._ask("GET", ["export"], None, {}, probes)
 
     assert asyncio.run(story())
+
+
+def test_a_connection_with_unacknowledged_data_is_given_up_as_soon_as_a_quiet_one() -> None:
+    """QC1: Linux sends no probe then, and would repeat a pong for a quarter of an hour."""
+    with probed(socket.socket()) as connection:
+        names = socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL, socket.TCP_KEEPCNT, socket.TCP_USER_TIMEOUT
+        idle_s, every_s, probes, timeout_ms = (connection.getsockopt(socket.IPPROTO_TCP, name) for name in names)
+    assert timeout_ms == 1000 * (idle_s + probes * every_s)

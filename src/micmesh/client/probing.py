@@ -2,7 +2,13 @@
 
 import socket
 
-_PROBING = {"TCP_KEEPIDLE": 2, "TCP_KEEPALIVE": 2, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 8}  # the second is macOS's
+_PROBING = {
+    "TCP_KEEPIDLE": 2,
+    "TCP_KEEPALIVE": 2,  # macOS's name for that
+    "TCP_KEEPINTVL": 1,
+    "TCP_KEEPCNT": 8,
+    "TCP_USER_TIMEOUT": 10_000,  # in ms, as long as those. No probe goes while data, such as a pong, is unacknowledged.
+}
 
 
 def probed(connection: socket.socket) -> socket.socket:

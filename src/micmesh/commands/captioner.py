@@ -12,7 +12,7 @@ import asyncio
 import os
 
 from micmesh.client.asr import load_recogniser
-from micmesh.commands.connecting import add_client_arguments, add_recogniser
+from micmesh.commands.connecting import add_client_arguments, add_no_tls, add_recogniser, require_tls_to_the_recogniser
 from micmesh.common import InputError, log_as_json
 from micmesh.proxy.captions.captioner import Worker
 
@@ -25,11 +25,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--rooms", type=int, default=max(int(cores / _CORES_A_ROOM), 1), metavar="N", help=meaning)
     add_recogniser(parser)
     add_client_arguments(parser)
+    add_no_tls(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
     if not 0 < arguments.rooms <= 1000:
         raise InputError("--rooms must be from 1 to 1000")
+    require_tls_to_the_recogniser(arguments)
     worker = Worker(arguments.url, arguments.token, arguments.recogniser, arguments.rooms)
     load_recogniser(arguments.recogniser)  # so that no room waits for a download, or goes to a machine that cannot work
     log_as_json()

@@ -13,6 +13,7 @@ from micmesh.common import InputError, is_loopback
 from micmesh.web.access import Access
 
 _SHORTEST_SECRET = 20
+_WAY_OUT = "or give --no-tls if a VPN encrypts that network"
 _WITH_TLS = {"http": "https", "nats": "tls"}
 
 
@@ -82,12 +83,17 @@ def require_tls(arguments: argparse.Namespace, host: str, peers: Iterable[str] =
     """Of a server that listens on that host, and sends its secrets to those URLs."""
     if arguments.no_tls:
         return
-    way_out = "or give --no-tls if a VPN encrypts that network"
-    if not (arguments.tls_cert or is_loopback(host)):
-        raise InputError(f"listening on {host!r} needs TLS; give --tls-cert (see docs/manual/venue.md), {way_out}")
+    if not (is_loopback(host) or arguments.tls_cert):
+        raise InputError(f"listening on {host!r} needs TLS; give --tls-cert (see docs/manual/venue.md), {_WAY_OUT}")
     for url in peers:
         if (safe := _WITH_TLS.get(url.partition("://")[0])) and _is_elsewhere(url):
-            raise InputError(f"{url} is another machine, and needs TLS; write it with {safe}://, {way_out}")
+            raise InputError(f"{url} is another machine, and needs TLS; write it with {safe}://, {_WAY_OUT}")
+
+
+def require_tls_to_the_recogniser(arguments: argparse.Namespace) -> None:
+    """Of a server, whose recogniser may be another server. That gets sound, and a key."""
+    name = arguments.recogniser or os.environ.get("MICMESH_RECOGNISER", "")
+    require_tls(arguments, "localhost", [name.partition("#")[0]] if "://" in name else [])
 
 
 def add_tls_arguments(parser: argparse.ArgumentParser) -> None:

@@ -7,7 +7,7 @@ import aiohttp
 import msgspec
 
 from micmesh import vital
-from micmesh.client.failover import NO_ANSWER, Failover, Server, parse_urls
+from micmesh.client.failover import NO_ANSWER, Failover, Server, checked_token, parse_urls
 from micmesh.common import MALFORMED, InputError
 from micmesh.proxy.captions import jobs
 from micmesh.proxy.captions.captioners import BEAT_S, SILENT_S, Ended, Jobs, Load, Output
@@ -22,6 +22,7 @@ class Worker:
     def __init__(self, url: str, token: str | None, recogniser: str | None, most_rooms: int) -> None:
         """`url` is as a client's. Raises InputError."""
         self._url, self._failover = url, Failover(parse_urls(url))
+        token = checked_token(token, parse_urls(url))
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._recogniser, self._most_rooms = recogniser, most_rooms
         self._running: dict[Server, dict[int, asyncio.Task[None]]] = {}
