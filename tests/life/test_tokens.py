@@ -82,3 +82,16 @@ async def test_a_token_of_unknown_date_is_not_dated_by_a_guess_at_the_rooms_cloc
         await it.restart()
         with pytest.raises(RefusalError, match="has yet to tell its time"):
             await _history_from(it, await _issue(it))
+
+
+@scripted
+async def test_a_first_use_before_the_meeting_opens_counts_after_a_restart(it: Script) -> None:
+    """QL1: no gateway had answered when the token was made."""
+    await it.wait(2)
+    now = it.venue.machines.true_date
+    grant = Grant("AV", "audio", ROOM, now, round(now + 7200), "0" * 12, ahead_s=((ROOM, tokens.UNKNOWN_LEAD_S),))
+    await _history_from(it, grant)
+    await it.open()
+    await it.wait(20)
+    await it.restart()
+    assert await _history_from(it, grant) == pytest.approx(now, rel=0, abs=0.1)

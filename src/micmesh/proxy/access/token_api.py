@@ -75,17 +75,18 @@ class TokenApi:
             raise RefusalError(409, NO_SECRET)
         if not printable((wish := await read_json(request, _Wish)).who):
             raise RefusalError(400, "the name has nothing that can be shown")
+        origin = origin_of(request)  # it may be refused, so it comes before the token is listed
         grant = tokens.new_grant(wish.who, wish.role, wish.room, wish.days * DAY_S, request[ATTEMPT].grant)
         key = key_of(request, request[ATTEMPT].grant, wish)  # a repeat has the same id, so one revocation ends both
         grant = await self._book.issue(replace(grant, id=key[:12] or grant.id))
         token = tokens.signed(
             self._secret,
-            grant if "archive" in grant.roles else replace(grant, ahead_s=self._leads_s(grant.room)),
+            grant if "archive" in grant.roles else replace(grant, ahead_s=tokens.shortened(self._leads_s(grant.room))),
         )
         if grant.role == "captions":  # that is the one page that it may see
-            link = link_and_qr(origin_of(request) / "captions", room=grant.room, token=token)
+            link = link_and_qr(origin / "captions", room=grant.room, token=token)
         else:
-            link = link_and_qr(origin_of(request), token=token)
+            link = link_and_qr(origin, token=token)
         return json_response({"id": grant.id, "token": token, **link}, 201)
 
     async def _revoke(self, request: web.Request) -> web.StreamResponse:

@@ -1,6 +1,7 @@
 """Access tokens: JSON Web Tokens (RFC 7519), signed with a key that is derived from the venue's secret."""
 
 import hmac
+import json
 import math
 import secrets
 import time
@@ -20,6 +21,7 @@ Leads: TypeAlias = tuple[tuple[str, float], ...]  # rooms, each with by how many
 UNKNOWN_LEAD_S = 2.0**32  # no gateway had answered, so the token counts from its first use
 
 EVERY_ROOM = "*"
+_MOST_LEAD_CHARACTERS = 500
 _INCLUDED: dict[AnyRole, tuple[Role, ...]] = {"staff": ("archive", "operate"), "owner": get_args(Role)}
 
 
@@ -31,7 +33,7 @@ class Grant(Struct, frozen=True, omit_defaults=True):
     expires_at: int = field(name="exp")
     id: str = field(name="jti")  # by which it is logged and revoked
     via: tuple[str, ...] = ()  # the ids of the token that made it, of the one that made that, and so on
-    ahead_s: Leads = field(name="ahd", default=())  # each room's clock, of the one that dated it
+    ahead_s: Leads = field(name="ahd", default=())  # each room's clock, of the one that dated it; see `shortened`
     back_s: float = field(name="bck", default=0.0)  # of sound from before its issue, for a recogniser
     meeting: str = field(name="mtg", default="")  # the one that a guest may read
 
@@ -41,6 +43,11 @@ class Grant(Struct, frozen=True, omit_defaults=True):
 
     def covers(self, room: str) -> bool:
         return self.room in (EVERY_ROOM, room)
+
+    def lead_s(self, room: str, otherwise_s: float) -> float:
+        """Returns by how much that room's clock was ahead at its issue, or more. It may not say."""
+        leads_s = dict(self.ahead_s)
+        return leads_s.get(room, max(leads_s.get(EVERY_ROOM, otherwise_s), otherwise_s))
 
     def is_among(self, revoked: Container[str]) -> bool:
         """Revoking a token also revokes all that were made with it."""
@@ -52,6 +59,18 @@ def new_grant(who: str, role: AnyRole, room: str, for_s: float, maker: Grant | N
     now, via = time.time(), (maker.id, *maker.via) if maker else ()
     expires_at = round(min(now + for_s, maker.expires_at if maker else math.inf))
     return Grant(printable(who), role, room, math.ceil(1000 * now) / 1000, expires_at, secrets.token_hex(6), via)
+
+
+def shortened(leads_s: Leads) -> Leads:
+    """Returns as many of the greatest as fit a QR code well, and the greatest of the rest as that of `*`.
+
+    A lead that is too great costs a token only sound from before its first use.
+    """
+    greatest_first = tuple(sorted(leads_s, key=lambda lead: -lead[1]))
+    for count, (_, lead_s) in enumerate(greatest_first):
+        if len(json.dumps(greatest_first[: count + 1])) > _MOST_LEAD_CHARACTERS:
+            return *greatest_first[:count], (EVERY_ROOM, lead_s)
+    return leads_s
 
 
 def issue(secret: str, who: str, role: Role, room: str, for_s: float) -> str:
