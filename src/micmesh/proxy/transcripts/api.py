@@ -106,12 +106,14 @@ class TranscriptApi:
             before = float(request.query.get("before", "inf"))
         except ValueError:
             raise RefusalError(400, "give `before` as a Unix time") from None
-        rooms = [it for it in self._meetings.rooms if terms and (grant is None or grant.covers(it))]
+        covered = [it for it in self._meetings.rooms if terms and (grant is None or grant.covers(it))]
+        rooms = [room for room in covered if request[ATTEMPT].is_cleared(room)]  # a hit alone tells what was said
         listed, is_whole = await _or_unavailable(self._index.having(terms, rooms, before, _MEETINGS_FOUND + 1))
         if await self._complete_the_owed(rooms):
             listed, is_whole = await _or_unavailable(self._index.having(terms, rooms, before, _MEETINGS_FOUND + 1))
             is_whole &= not any(name in rooms for name, _ in self._index.owed)
         is_whole &= not any(self._meetings.of(it).liaison.awaits_a_store() for it in rooms)
+        is_whole &= rooms == covered
         found = list[dict[str, object]]()
         for name, id in listed[:_MEETINGS_FOUND]:
             room, _, custodian = self._meetings.of(name)
@@ -126,6 +128,8 @@ class TranscriptApi:
                     lines, is_whole = [], False
                 is_withheld = id in custodian.doubts or custodian.is_overdue(meeting) or meeting.facts.is_deleted
                 is_whole &= id not in custodian.doubts
+                if not request[ATTEMPT].is_cleared(name):
+                    is_withheld, is_whole = True, False
                 if not is_withheld and (best := _best(lines, terms)):
                     found.append(self._meeting_api.shown_to(request, meeting, lines=[*map(_listed, best)]))
         more = before if len(listed) > _MEETINGS_FOUND else None

@@ -121,7 +121,9 @@ class Index:
             if stamp and held.get(id) != stamp:
                 self._due[room.name, id] = None
         self.owed -= {(room.name, id) for id in ids}
-        self.owed |= {(room.name, it.id) for it in closed if is_owed(room, room.fresh(it))}
+        for meeting in map(room.fresh, closed):
+            if meeting.is_saving or is_owed(room, meeting):  # while it is saving, it may have talkers that nobody knows
+                self.owed.add((room.name, meeting.id))
         for id in ids:
             del unchecked[id]
         await asyncio.sleep(_TURN_S * bool(unchecked))
