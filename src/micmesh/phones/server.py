@@ -102,7 +102,7 @@ class _OperatorApi:
         keys = RecentKeys()
         return [
             web.get(devices, self._list),
-            web.post(devices, self._add),
+            web.post(devices, keys.once(self._add)),
             web.post(f"{devices}/link", keys.once(self._change_the_link, report=self._list)),
             web.delete(devices + "/{device}", keys.once(self._remove, report=self._list)),
             web.put(card, self._add_card),

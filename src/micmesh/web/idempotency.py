@@ -27,18 +27,24 @@ class RecentKeys:
     def __init__(self) -> None:
         self._outcomes: dict[str, asyncio.Future[web.StreamResponse]] = {}
 
-    def once(self, act: Handler, report: Handler) -> Handler:
-        """A repeat waits for the first. It then gets the same refusal, or what `report` answers."""
+    def once(self, act: Handler, report: Handler | None = None) -> Handler:
+        """A repeat waits for the first. It then gets the same refusal, or what `report` answers, or the same answer."""
 
         async def handle(request: web.Request) -> web.StreamResponse:
             if not (key := key_of(request, request.method, request.path, await request.read())):
                 return await act(request)
             if key in self._outcomes:
-                await asyncio.shield(self._outcomes[key])
-                return await report(request)
+                first = await asyncio.shield(self._outcomes[key])
+                return await report(request) if report else _copy_of(first)
             if len(self._outcomes) >= _KEYS_KEPT:
                 del self._outcomes[next(iter(self._outcomes))]
             self._outcomes[key] = asyncio.ensure_future(act(request))
             return await asyncio.shield(self._outcomes[key])
 
         return handle
+
+
+def _copy_of(answer: web.StreamResponse) -> web.Response:
+    """A response can be sent only once."""
+    assert isinstance(answer, web.Response)
+    return web.Response(status=answer.status, body=answer.body, content_type=answer.content_type)
