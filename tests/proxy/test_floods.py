@@ -130,9 +130,9 @@ def _copier_on_this_loop(monkeypatch: pytest.MonkeyPatch) -> None:
 
     @asynccontextmanager
     async def child(command, *_, pass_fds, **__):
-        channel, sockets = (socket.socket(fileno=os.dup(it)) for it in pass_fds)
+        channel, sockets = (socket.socket(fileno=os.dup(it)) for it in pass_fds[:2])
         with sockets:
-            async with vital.alongside(_Copier(sockets, Access(tls_cert=Path(command[-2])).tls()).run(channel)):
+            async with vital.alongside(_Copier(sockets, Access.of_the_parent(*command[-3:]).tls()).run(channel)):
                 yield Mock(wait=asyncio.Future)
 
     monkeypatch.setattr("micmesh.proxy.copier.process.child", child)

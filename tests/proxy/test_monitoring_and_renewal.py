@@ -4,6 +4,7 @@ import asyncio
 import shlex
 import ssl
 import time
+from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 
@@ -12,6 +13,7 @@ import pytest
 
 from micmesh.commands.cli import main
 from micmesh.proxy.access import tokens
+from micmesh.web.certificate import LastGoodPair
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
 from tests.proxy.test_access import MAY, SECRET, status, token
@@ -67,3 +69,30 @@ def test_a_renewed_certificate_is_served_at_once_and_a_broken_one_never(tmp_path
             assert await is_served(new) and not await is_served(old)
 
     asyncio.run(story())
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("flaw", ["not yet valid", "half written"])
+def test_a_child_that_starts_during_a_bad_renewal_has_the_last_good_certificate(tmp_path: Path, flaw: str) -> None:
+    """QO6: the attendees' server starts when its first visitor comes."""
+    old, new = self_signed(tmp_path / "old.pem"), self_signed(tmp_path / "new.pem", in_days=3)
+    (served := tmp_path / "venue.pem").write_bytes(old.read_bytes())
+    access, port = replace(free_access(SECRET), tls_cert=served), free_access().port
+
+    async def story() -> None:
+        async with proxy({"aspen": free_access().url}, access, attendee_port=port), asyncio.timeout(60):
+            served.write_bytes(new.read_bytes() if flaw == "not yet valid" else new.read_bytes()[:-100])
+            _, writer = await asyncio.open_connection("127.0.0.1", port, ssl=ssl.create_default_context(cafile=old))
+            writer.close()
+
+    asyncio.run(story())
+
+
+def test_the_pair_for_children_follows_each_good_renewal(tmp_path: Path) -> None:
+    served = self_signed(tmp_path / "venue.pem")
+    with closing(LastGoodPair(served, None)) as pair:
+        good = self_signed(served).read_bytes()
+        pair._follow_a_renewal()
+        self_signed(served, in_days=3)
+        pair._follow_a_renewal()
+        assert Path(f"/proc/self/fd/{pair.fileno}").read_bytes().strip() == good.strip()

@@ -74,6 +74,7 @@ class Access:
     token: str | None = None
     tls_cert: Path | None = None  # PEM; it may hold the key too
     tls_key: Path | None = None
+    last_good_pair: int | None = None  # the number of an open file; see `server_context`
 
     def __post_init__(self) -> None:
         if not 0 <= self.port < 2**16:
@@ -88,7 +89,22 @@ class Access:
         return str(URL.build(scheme="https" if self.tls_cert else "http", host=self.host, port=self.port))
 
     def tls(self) -> ssl.SSLContext | None:
-        return server_context(self.tls_cert, self.tls_key) if self.tls_cert else None
+        return server_context(self.tls_cert, self.tls_key, self.last_good_pair) if self.tls_cert else None
+
+    def tls_for_a_child(self) -> tuple[list[str], list[int]]:
+        """Returns the words for its `of_the_parent`, and the files that it must inherit."""
+        settings = self.tls_cert, self.tls_key, self.last_good_pair
+        words = ["" if setting is None else str(setting) for setting in settings]
+        return words, [] if self.last_good_pair is None else [self.last_good_pair]
+
+    @staticmethod
+    def of_the_parent(tls_cert: str, tls_key: str, last_good_pair: str) -> "Access":
+        """Returns one that has only those settings of TLS."""
+        return Access(
+            tls_cert=Path(tls_cert) if tls_cert else None,
+            tls_key=Path(tls_key) if tls_key else None,
+            last_good_pair=int(last_good_pair) if last_good_pair else None,
+        )
 
     def admit(self, headers: Mapping[str, str], query: Mapping[str, str], room: str = "") -> None:
         """Raises RefusalError unless the request may be served. `headers` must ignore case."""

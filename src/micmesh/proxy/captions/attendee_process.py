@@ -31,7 +31,8 @@ class AttendeeProcess:
         """The `origins` are those of every proxy's attendees' server."""
         self.readers: dict[str, int] = {}  # by room
         self._listener = listener
-        self._options = [str(listener.fileno()), str(access.tls_cert or ""), str(access.tls_key or ""), *origins]
+        tls_words, tls_files = access.tls_for_a_child()
+        self._options, self._files = [str(listener.fileno()), *tls_words, *origins], [listener.fileno(), *tls_files]
         self._process: Process | None = None
         self._snapshots: dict[str, tuple[str | None, str | None]] = {}  # that the process has
 
@@ -55,7 +56,7 @@ class AttendeeProcess:
         while True:
             await self._until_someone_comes()
             try:
-                async with child(command, {}, _NICENESS, stdin=PIPE, pass_fds=[self._listener.fileno()]) as process:
+                async with child(command, {}, _NICENESS, stdin=PIPE, pass_fds=self._files) as process:
                     assert process.stdout is not None
                     self._process, self._snapshots = process, {}
                     watchdog = Watchdog(process, _STARTS_WITHIN_S)

@@ -12,7 +12,6 @@ import time
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
-from pathlib import Path
 
 import msgspec
 import uvloop
@@ -160,11 +159,10 @@ async def _serve(listener: socket.socket, access: Access, origins: Sequence[str]
             await hall.publish(line)
 
 
-def _main(fileno: str, tls_cert: str, tls_key: str, *origins: str) -> None:
+def _main(fileno: str, tls_cert: str, tls_key: str, last_good_pair: str, *origins: str) -> None:
     log_as_json()
     (listener := socket.socket(fileno=int(fileno))).setblocking(False)
-    cert, key = (Path(name) if name else None for name in (tls_cert, tls_key))
-    uvloop.run(_serve(listener, Access(tls_cert=cert, tls_key=key), origins))
+    uvloop.run(_serve(listener, Access.of_the_parent(tls_cert, tls_key, last_good_pair), origins))
 
 
 if __name__ == "__main__":

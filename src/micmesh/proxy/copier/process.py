@@ -32,7 +32,7 @@ class Copier:
 
     def __init__(self, access: Access) -> None:
         self.is_up = asyncio.Event()
-        self._options = [str(access.tls_cert or ""), str(access.tls_key or "")]
+        self._options, self._tls_files = access.tls_for_a_child()
         self._transports: dict[int, CopiedTransport] = {}
         self._numbers = itertools.count()
         self._channel: Channel  # these three are the present process's
@@ -99,6 +99,7 @@ class Copier:
             self._sockets.setblocking(False)
             files = [far.fileno(), far_sockets.fileno()]
             command = [sys.executable, "-m", "micmesh.proxy.copier", *map(str, files), *self._options]
+            files += self._tls_files
             process = await stack.enter_async_context(child(command, {}, _NICENESS, stdout=DEVNULL, pass_fds=files))
             far.close()
             far_sockets.close()

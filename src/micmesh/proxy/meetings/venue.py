@@ -1,6 +1,7 @@
 """All of a proxy's rooms, each with its liaison and its custodian."""
 
 import asyncio
+import math
 import time
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -88,7 +89,18 @@ class Meetings:
 
     @property
     def knows_the_past(self) -> bool:
-        return self._knew_the_past or any(it.liaison.knows_the_past for it in self)
+        """Whether it has every revocation from before its start.
+
+        Any room has them all, unless it is newer than a backup that has been restored, and nothing tells which room is.
+        So one room's word will do only for those that have asked the archive in vain, since it first answered for any.
+        """
+        if self._knew_the_past:
+            return True
+        unsure = [parts for parts in self if not parts.liaison.knows_the_past]
+        if len(unsure) == len(self.rooms) or any(parts.liaison.awaits_a_store() for parts in unsure):
+            return False
+        answers_s = [parts.custodian.first_answer_at_s for parts in self if parts.liaison.has_read_the_archive]
+        return all(parts.custodian.failed_at_s > min(answers_s, default=-math.inf) for parts in unsure)
 
     @property
     def is_in_touch(self) -> bool:
