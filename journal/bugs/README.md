@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 91
+## Open: 92
 
 | Id | What happened |
 |---|---|
@@ -73,6 +73,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [PR4](PR4-an-announced-end-lost-its-link.md) | A takeover with no frames was forgotten, since an announcement had space only for its end |
 | [PR5](PR5-a-resume-waits-for-the-archive.md) | At a second takeover, a client that gives no `saved=` waits for the archive |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
+| [QC4](QC4-a-lossy-cable-of-the-standby.md) | A standby's lossy cable makes the two gateways change places again and again |
 | [RC4](RC4-an-erased-guest-is-heard-live.md) | An erased guest's last remark reaches live clients after the answer |
 | [SD1](SD1-an-overloaded-venue-breaks-the-order.md) | An overloaded venue sends late frames with no mark |
 | [SD2](SD2-a-starved-gateway-holds-finished-frames.md) | A starved gateway holds finished frames for 45 to 63 ms |
@@ -183,7 +184,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 903
+## Fixed: 921
 
 | Id | What happened |
 |---|---|
@@ -798,6 +799,24 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q720](Q720-a-feed-was-closed-under-a-ping.md) | A client lost the end of a feed when it answered a ping |
 | [Q730](Q730-a-node-crashed-in-a-full-venue.md) | A node crashed in a venue of 1,020 |
 | [Q731](Q731-slow-nodes-never-found-room-time.md) | Slow nodes never found room time |
+| [QC1](QC1-a-pong-kept-a-dead-connection.md) | Connections to a dead gateway stayed open and silent |
+| [QC2](QC2-a-joiner-waited-for-the-archive.md) | With the archive away, a client that joined between two takeovers got nothing |
+| [QC3](QC3-an-added-room-got-no-archive.md) | A room that was added to `--rooms-file` never got the archive |
+| [QL1](QL1-a-first-use-before-the-meeting.md) | A token from before its room's gateway had answered could not resume |
+| [QL2](QL2-no-token-for-every-room.md) | A large venue could make no token for every room |
+| [QL3](QL3-another-rooms-gateway-vouched.md) | Another room's gateway vouched for a cut-off proxy |
+| [QL4](QL4-a-search-was-whole-without-a-meeting.md) | A search was whole without a meeting that was still being saved |
+| [QL5](QL5-a-token-with-a-line-end.md) | A token with a line end crashed every command |
+| [QL6](QL6-a-recogniser-without-tls.md) | A proxy sent sound to a recogniser on another machine without TLS |
+| [QL7](QL7-a-wrong-line-stopped-a-rooms-saving.md) | A wrong line of the rooms' file stopped a room's saving |
+| [QL8](QL8-a-device-was-added-twice.md) | A repeated request added a device twice |
+| [QO2](QO2-a-restored-take-that-nobody-knew.md) | A restored meeting was not listed, and nothing deleted it |
+| [QO3](QO3-retain-before-the-store-was-read.md) | `archive retain` destroyed saved sound without `--yes` |
+| [QO4](QO4-a-new-room-vouched-for-revoked-tokens.md) | After a restore, a new room vouched for revoked tokens |
+| [QO5](QO5-a-proxy-without-the-archive-said-nothing.md) | A proxy that was cut off from the archive said that all was well |
+| [QO6](QO6-children-forgot-the-old-certificate.md) | The proxy's children did not keep the old certificate |
+| [QO7](QO7-a-restored-store-was-not-refilled.md) | A restored store did not get the sound that NATS still had |
+| [QO8](QO8-a-spreading-that-was-cut-short.md) | `host --hosts`, killed as it removed its spare copies, did not start again |
 | [R1](R1-a-stale-stop-hid-later-speech.md) | A stop that came after its end hid what had been said since |
 | [R2](R2-the-other-gateway-replayed-an-erased-pause.md) | A gateway replayed a pause that had been erased while it was cut off |
 | [R10](R10-a-short-mute-was-kept.md) | A mute that ended before its gateway was found silent was kept |
