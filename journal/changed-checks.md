@@ -1199,3 +1199,20 @@ The first judge's new rules were tried on seven chaired rooms of `benchmarks.stu
 The strict judge's new rules have met only planted records.
 `tests/gateway/test_starved_second_look.py` allowed one seeded room 10% of late frames. Six rooms have from 85 to 138 of 1,247 at ec6774fb, and from 98 to 137 with the purse, against a limit of 124. The share is now taken over four rooms, with the same limit.
 Its other demands are as they were, and those on saving are now made of all four. The added rooms showed [KD4](bugs/KD4-a-starved-room-is-slow-to-find-the-next-talker.md).
+
+## With the purse
+
+A tester of [the purse](breaking-the-purse.md) compared the checks of 06df9a66 with those of ec6774fb.
+
+| Check | Verdict |
+|---|---|
+| `dsp/test_choice.py`: four expected failures must pass, the `age` cases are gone, and no history makes a stream take a risk of over 2.5% | Stricter. The test that an impure stream takes more risk demanded DB3 itself. |
+| A loud voice is muted at a risk of 2%, where it was 3% | **Easier, of need:** silence at 3% contradicts that bound. 2.6% must be covered, so the limit is held from both sides. |
+| A stream that has said little lets in less; it is spent within 30 frames, and before other sound outweighs its own | As strict in `dsp/test_purse.py`, at chances of up to 0.3. |
+| It is also spent at a chance of 0.7, or while its person may be speaking | **These had no successor,** and the system no longer does it. They are back, with the same numbers, as expected failures of DB1 in `dsp/test_purse.py`. |
+| A stream that had to let in more than its own is mixed | **Easier.** Nothing calls a stream mixed now, so nothing stops a link to one that uncounted sound has filled. |
+| The two tests of a new head, and `dsp/test_taken_over_streams.py` | Justified. A head no longer ends a stream that does not wait, and no level is guessed. `gateway/test_purses.py` asks the like of a successor. |
+| `node/test_spent_streams.py`: a head no longer asks to end a stream that a voice would fill | **Easier in one way.** The gateway's tests that replace it have stub heads. None shows that a real head's `turn_percent` shuts a purse. Real rooms did show it. |
+| The same file's test of the coordinator | Stricter by two cases |
+| `gateway/test_lease.py`, `benchmarks/waiting.py` | As strict. Only a signature changed. |
+| The strict judge's `plain_gap`, the fuzzer's `_check_holes` | Unchanged. `plain_gap` is right as it is: it passes a rest, and it found [PU2](bugs/PU2-a-spent-talker-has-no-stream-in-a-jam.md). The fuzzer's stubs shut no purse, so it tries none of this. |

@@ -57,6 +57,31 @@ def test_what_others_say_while_a_spent_talker_rests_is_kept(count: str, is_whole
     assert finder.speech_of([spent, later], 0, 20).moments == moments
 
 
+def after_a_jam(spent_until: int, jam: range, later: range) -> Speech:
+    """Returns the speech of a talker whose stream was spent. Another's goes on, as a bare microphone in the jam."""
+    finder, streams = SpeechFinder(), {"2": range(30), "1-a-x-90000": range(spent_until), "1-a-x-9000001": later}
+    for stream, seconds in streams.items():
+        for seq, at in enumerate(seconds):
+            labels = stream, seq, 1, (0,), (), 0, at in jam, False, RATE_HZ, ""
+            finder.receive(Frame("aspen", *labels, at, at, active=0.5 if at in jam else 0))
+    finder.end(End("aspen", "1-a-x-90000", spent_until - 1))
+    return finder.speech_of([*streams][1:], 0, 30)
+
+
+@pytest.mark.parametrize("later", [range(20, 30), range(0)], ids=["they speak again", "they never do"])
+def test_the_rest_of_a_jam_in_which_their_stream_was_spent_is_in_doubt(later: range) -> None:
+    found = after_a_jam(5, range(4, 15), later)
+    assert found.guessed == found.moments == [(3.5, 15.5)]
+
+
+def test_so_is_a_jam_while_the_gateway_awaits_them() -> None:
+    assert after_a_jam(5, range(10, 15), range(20, 30)).guessed == [(9.5, 15.5)]
+
+
+def test_a_jam_after_their_last_stream_has_ended_is_not() -> None:
+    assert after_a_jam(5, range(10, 15), range(0)).moments == []
+
+
 def test_a_word_of_another_between_two_holes_is_no_speech_of_the_talkers() -> None:
     finder = SpeechFinder()
     finder.receive(Frame("aspen", "2", 0, 1, (0,), (), 0, False, False, RATE_HZ // 4, "", 10, 10))

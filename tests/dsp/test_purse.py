@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.purse import BREAK_EVEN, EMPTY, SHUT, Purse
+from tests.dsp.test_choice import ANOTHER_VOICE, Stream
 
 
 def after_speech(frames: int) -> Purse:
@@ -25,6 +26,23 @@ def frames_let_in(purse: Purse, energy: float, turn: float) -> int:
 @pytest.mark.parametrize("turn", [0, 0.05, 0.3])
 def test_it_shuts_before_another_voice_outweighs_its_own(turn: float, level: float) -> None:
     assert frames_let_in(after_speech(20), level, turn) * level <= 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DB1: a likely turn pays for itself, whoever is heard")
+@pytest.mark.parametrize(
+    ("spoken_frames", "chances", "level", "frames"),
+    [(20, [0.7] * 3, 3, 30), (20, [0.7] * 3, 30, 30), (100, [0.6, 0.6, 0.99], 1, 200)],
+)
+def test_a_stream_ends_if_the_filter_hears_another_voice_though_its_talker_may_be_speaking(
+    spoken_frames: int, chances: list[float], level: float, frames: int
+) -> None:
+    stream, purse = Stream(spoken_frames), after_speech(spoken_frames)
+    for _ in range(frames):
+        verdict = stream.send(chances, ANOTHER_VOICE, level)
+        purse = purse.after(level, verdict.turn)
+        if verdict.is_spent or purse.is_shut:
+            return
+    raise AssertionError("neither its head nor its purse ends it")
 
 
 def test_a_stream_that_has_said_little_lets_in_less() -> None:

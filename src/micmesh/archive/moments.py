@@ -26,6 +26,7 @@ _VOICE_FRAMES = round(30 / FRAME_S)  # of a talker's speech, for their voiceprin
 _UNLINKED_FRAMES = round(2 / FRAME_S)  # with less speech, the mesh links a talker to nobody
 _JOINED_WITHIN_S = 0.5
 _SAME_TIME_S = 0.03  # `captured_at` jitters, so a shorter gap is none
+_JAM_LULLS_S = 5.0  # in a jam, heads are heard now and then
 _SAVING_LAGS_S = 5.0  # one stream may be saved so far behind another
 
 
@@ -149,14 +150,17 @@ class SpeechFinder:
             if follows_a_rest(stream):
                 rested_until.add(first)
             tracks[plan_id_of(stream)] += [it[1:3] for it in frames]
-        tails = list[Moment]()
+        tails, rests, headless = list[Moment](), list[Moment](), self._headless(self._frames.keys() - set(streams))
         for track in (Moments(times, _SAME_TIME_S).spans for times in tracks.values()):
-            gaps = ((one[1], other[0]) for one, other in pairwise(track))
-            found += [gap for gap in gaps if not (gap[0] in whole_until and gap[1] in rested_until)]
+            for (_, ended_at), (began_at, _) in pairwise(track):
+                is_a_rest = ended_at in whole_until and began_at in rested_until
+                (rests if is_a_rest else found).append((ended_at, began_at))
             last = track[-1][1]
+            rests += self._rest_of_its_jam(streams, last, headless)
             saving_stops = min((first for first, until in unsaved.spans if until > last), default=stop)
             tails += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S and last not in whole_until else []
         judged, unjudged = self._turns(streams)
+        unjudged += headless & rests  # only a head's word opens their next stream, so they may have spoken unseen
         # Others' sound between two holes is no pause in their speech.
         spoken = (_with_margins(judged) & [(start, stop)]).spans
         gone = [(first - FRAME_S, last + FRAME_S) for first, last in erased]
@@ -195,6 +199,21 @@ class SpeechFinder:
         alone = [it[1:3] for it in unsure if it.active != _UNJUDGED and it.start not in shared]
         likely = (outages | _times(it for it in unsure if it.active > _UNJUDGED)) - turns
         return [*sure, *alone], [it for it in shared if likely.overlap(*it)]
+
+    def _headless(self, streams: Collection[str]) -> Moments:
+        """Returns when any of these talkers' streams was a bare microphone that nobody judged, as in a jam."""
+        named = (sorted(self._frames[stream]) for stream in streams if not is_nameless(stream))
+        frames = chain.from_iterable(map(_as_judged, named))
+        runs = _times(frame for frame in frames if frame.degraded and frame.active == _UNJUDGED)
+        return Moments(run for run in runs if run[1] - run[0] >= _LEAST_DOUBT_S)
+
+    def _rest_of_its_jam(self, streams: Collection[str], ended_at: float, headless: Moments) -> list[Moment]:
+        """Returns what is left of a jam, if the last of these streams ended in it, as one that it has spent does."""
+        frames = (frame for stream in streams for frame in self._frames.get(stream, ()))
+        if not any(frame.degraded and frame.stop == ended_at for frame in frames):
+            return []
+        jams = Moments(headless, _JAM_LULLS_S)
+        return [(ended_at, stop) for start, stop in jams if start - _LEAST_DOUBT_S < ended_at < stop]
 
     def _speaking(self, streams: Iterable[str]) -> Moments:
         return _times(it for stream in streams for it in self._frames.get(stream, ()) if it.active > _UNJUDGED)

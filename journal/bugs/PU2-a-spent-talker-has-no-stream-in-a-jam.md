@@ -1,0 +1,23 @@
+# PU2: A talker whose stream a jam has spent gets none until it is over
+
+State: open
+
+Found by: a tester of [the purse](../breaking-the-purse.md). It came with 06df9a66.
+
+**How it showed.** The radio had 450 kbps, in rooms of five talkers. What a spent talker then said was in no stream of theirs, live or saved.
+
+| Room | Speech in the jam | In no stream of its talker's | In no nameless remark either |
+|---|--:|--:|--:|
+| Real processes, a jam of 40 s | 41 s | 26 s | 17 s |
+| Virtual time, 50 s | 50 s | 38 s | 10 s |
+| The same at ec6774fb | 50 s | 0 | 0 |
+
+The strict judge calls it `plain_gap`: in a third room, on real processes, a talker lacked 41.9 s, and had spoken for 8.7 s of it. Those words are in the room track, and in the other streams' bare microphones.
+
+**Cause.** With no head, loudness can shut a purse, but only a head's word can open it. In a long jam that happens to most talkers, and not only to rare ones.
+
+**What was tried.** [The purse's page](../the-purse.md) has both simple ways out. Leaving a jam uncounted gave 2,125 misses of 1 dB in eight rooms, against 164. Letting one loud frame open a purse gave six wrong links in one room.
+
+**Left to try.** Open a purse once its reference has been the loudest for half a second, and go back for that half second. Or owe the talker what was left out, and fetch it after the jam.
+
+**Test.** `tests/gateway/test_purses.py::test_with_no_head_a_spent_talker_who_speaks_has_a_stream_again`, an expected failure. It passes if loudness is not counted.
