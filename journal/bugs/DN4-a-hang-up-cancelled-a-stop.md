@@ -14,5 +14,5 @@ meeting.
 
 **Test.** `tests/proxy/test_stops_hold.py`.
 
-**Cost.** A close of `current` that was given up, and that the network delivers minutes later, closes whichever meeting is then open unless its key is
-known. Name the meeting by its id to rule that out.
+**Cost.** A stop of `current` that was given up could now reach the next meeting. [BA1](BA1-a-given-up-close-ended-the-next-meeting.md) mends that for a close that
+the network has delayed, and [BA2](BA2-a-given-up-stop-reaches-the-next-meeting.md) is what is left.

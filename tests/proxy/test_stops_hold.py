@@ -17,8 +17,10 @@ import pytest
 import uvloop
 
 from micmesh.orders.facts import Stop
+from micmesh.proxy.meetings.liaison import Liaison
 from micmesh.proxy.meetings.stalls import Stalls
 from micmesh.proxy.meetings.venue import Meetings
+from micmesh.web import connections
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import free_access, live_room, proxy, venue
 from tests.patience import PatientClient
@@ -109,6 +111,83 @@ def test_a_close_that_was_given_up_at_a_stalled_proxy_does_not_reach_the_next_me
             assert (await owner.request("GET", *MEETINGS, "latest"))["state"] == "open"
             assert (await owner.request("POST", *MEETINGS, "current", "close"))["state"] == "closed"
 
+    uvloop.run(story())
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("action", "had_connected"),
+    [
+        ("close", True),
+        pytest.param("close", False, marks=pytest.mark.xfail(strict=True, reason="BA2: it looks like a new order")),
+        pytest.param("mute", True, marks=pytest.mark.xfail(strict=True, reason="BA2: it may be a new order")),
+    ],
+)
+def test_a_stop_that_was_given_up_on_its_way_does_not_reach_the_next_meeting(
+    tmp_path, monkeypatch, action, had_connected
+):
+    """BA1: its packets were lost after it had connected. Otherwise a relay has held all of it."""
+    monkeypatch.setattr(connections, "_HEAD_WITHIN_S", 600)  # however slow this machine is
+    monkeypatch.setattr(Stalls, "may_have_waited", lambda *_: False)
+
+    def logged():
+        return (tmp_path / "access.jsonl").read_text().count(f'"did": "{action}"')
+
+    async def story():
+        async with venue(live_room(), SECRET, lab_opens_at=None, state=tmp_path) as access:
+            await (owner := PatientClient(access.url, SECRET)).request("POST", *MEETINGS, body=OPENING)
+            with socket.socket() as line:
+                if had_connected:
+                    line.connect(("127.0.0.1", access.port))
+                await owner.request("POST", *MEETINGS, "current", "close")
+                await owner.request("POST", *MEETINGS, body=OPENING)
+                await until(lambda: (tmp_path / "access.jsonl").read_text().count('"did": "open"') >= 2)
+                before = logged()
+                if not had_connected:
+                    line.connect(("127.0.0.1", access.port))
+                line.sendall(request_for(action))
+            await until(lambda: logged() > before)
+            assert (await owner.request("GET", *MEETINGS, "latest"))["state"] == "open"
+
+    uvloop.run(story())
+
+
+@pytest.mark.slow
+def test_a_close_that_was_given_up_asks_even_a_gateway_that_was_silent_when_last_asked(tmp_path, monkeypatch):
+    """BA1: its proxy was cut off too, and has yet to hear of the next meeting."""
+    monkeypatch.setattr(connections, "_HEAD_WITHIN_S", 600)
+    exchange, is_cut = Liaison._exchange, asyncio.Event()
+
+    async def exchange_unless_cut(liaison, at, live):
+        if liaison.room.file._path.is_relative_to(tmp_path / "cut") and is_cut.is_set():
+            liaison._each[at].is_in_touch = False
+            silent.append(liaison)
+            return False
+        return await exchange(liaison, at, live)
+
+    async def story():
+        gateway, first, second = (free_access(SECRET) for _ in range(3))
+        async with (
+            live_room().serving(gateway),
+            proxy({"aspen": gateway.url}, first, lab_opens_at=None, state=tmp_path / "cut"),
+            proxy({"aspen": gateway.url}, second, lab_opens_at=None, state=tmp_path / "other"),
+        ):
+            await PatientClient(first.url, SECRET).request("POST", *MEETINGS, body=OPENING)
+            with socket.create_connection(("127.0.0.1", first.port)) as line:
+                is_cut.set()
+                await (owner := PatientClient(second.url, SECRET)).request("POST", *MEETINGS, "current", "close")
+                await owner.request("POST", *MEETINGS, body=OPENING)
+                await until(lambda: silent)
+                monkeypatch.setattr("micmesh.proxy.meetings.liaison._TELL_AGAIN_S", 600)
+                count = len(silent)
+                await until(lambda: len(silent) > count)  # and it asks no more by itself
+                is_cut.clear()
+                line.sendall(request_for("close"))
+            await until(lambda: '"did": "close"' in (tmp_path / "cut" / "access.jsonl").read_text())
+            assert (await PatientClient(first.url, SECRET).request("GET", *MEETINGS, "latest"))["state"] == "open"
+
+    silent = []
+    monkeypatch.setattr(Liaison, "_exchange", exchange_unless_cut)
     uvloop.run(story())
 
 
