@@ -1216,3 +1216,15 @@ A tester of [the purse](breaking-the-purse.md) compared the checks of 06df9a66 w
 | The same file's test of the coordinator | Stricter by two cases |
 | `gateway/test_lease.py`, `benchmarks/waiting.py` | As strict. Only a signature changed. |
 | The strict judge's `plain_gap`, the fuzzer's `_check_holes` | Unchanged. `plain_gap` is right as it is: it passes a rest, and it found [PU2](bugs/PU2-a-spent-talker-has-no-stream-in-a-jam.md). The fuzzer's stubs shut no purse, so it tries none of this. |
+
+## A second reading of the tests of access and of the last words
+
+Each was compared with ec6774fb by a tester who wrote none of them.
+
+| Check | Verdict |
+|---|---|
+| `client/test_promised_manners.py` awaits the access log's thread before it rotates or reads the log | As strict for rotation. It no longer shows that a line is written when the call returns, which [LT1](bugs/LT1-a-mute-waited-for-the-disk.md) gave up. |
+| The stand-ins of `life/machines.py` and `life/clients.py` | As strict. Their senders never hang up, so no story meets a stop that was given up. |
+| `proxy/test_readings.py` and `test_lines.py` use a meeting with their streams' label; `test_lone_captioner.py` passes one argument less | As strict. Without that label the board would hold back every line, and a check that words are absent would judge nothing. |
+| `gateway/test_room_track.py` and `field/test_stopping_a_host.py` ask for the room track | As strict. The other exports of the streams alone, in the tests and the audit, never read that file. |
+| `proxy/test_crossing_transcripts.py`, the sentence that the close cuts | **Easier, of need,** and the old form fails. Its draft reached past the close, and a phone now loses all of such a draft, where it had kept it. The new form does not cover that, and cuts the wait for a final line from 10 s to 2. On real processes a close in mid-sentence left a final line in 8 of 8, also with the gateway 0.6 s late. |
