@@ -44,3 +44,6 @@ The overload was not run again as real processes. Under faults, one room of sway
 **Seed 8 now has a spare stream for 9.3 s, and is an expected failure.** It passed with [the learned choice](../spent-streams.md), until detections grew by a byte and the radio lost other datagrams.
 All three talkers have one reader's voice. Identity ended the third's stream at 16 s, and its successor was spent at 24 s. The tracker then made a fourth track, and from 33 s on identity took two known talkers for strangers, while one's old stream waited.
 Of seeds 1 to 15, three have a fourth track, and only this one a spare stream. At 62e13582 two had such a track, and none a spare stream. Those are too few to say whether the spent stream's end made it likelier.
+
+**With [the purse](../the-purse.md), seeds 2, 9 and 11 of eleven have a spare stream for 24, 10 and 5 s.** Just before it, with the same draws of the radio, none of nine had. So the purse's ends may make doubles likelier in this room, whose voices are all alike.
+That was not traced. Seeds 2 and 9 are the expected failures, and seed 8 passes.

@@ -89,7 +89,8 @@ def test_a_moment_that_a_living_node_has_had_to_let_go_is_not_called_lost(
     monkeypatch: pytest.MonkeyPatch, cuts: int
 ) -> None:
     monkeypatch.setattr(capture_buffer, "KEPT_SLOTS", 30)
-    monkeypatch.setattr(spool, "_AWAY_SLOTS", spool._BEHIND_SLOTS)  # or their disks would have it
+    for name in "_AWAY_SLOTS", "_JAMMED_BEHIND_SLOTS":  # or their disks would have it
+        monkeypatch.setattr(spool, name, spool._BEHIND_SLOTS)
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(1)
         room.strike(do="pause", target="gateway", for_s=4)
