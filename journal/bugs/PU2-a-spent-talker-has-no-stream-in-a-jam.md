@@ -1,6 +1,6 @@
 # PU2: A talker whose stream a jam has spent gets none until it is over
 
-State: open
+State: partly fixed
 
 Found by: a tester of [the purse](../breaking-the-purse.md). It came with 06df9a66.
 
@@ -18,6 +18,11 @@ The strict judge calls it `plain_gap`: in a third room, on real processes, a tal
 
 **What was tried.** [The purse's page](../the-purse.md) has both simple ways out. Leaving a jam uncounted gave 2,125 misses of 1 dB in eight rooms, against 164. Letting one loud frame open a purse gave six wrong links in one room.
 
-**Left to try.** Open a purse once its reference has been the loudest for half a second, and go back for that half second. Or owe the talker what was left out, and fetch it after the jam.
+**Fix.** Once a spell with no head has lasted 10 s, a purse opens when its reference has been the loudest for 0.4 s. So the wait ends, but a talker can still lack a jam's first 10 s, and the start of each turn.
 
-**Test.** `tests/gateway/test_purses.py::test_with_no_head_a_spent_talker_who_speaks_has_a_stream_again`, an expected failure. It passes if loudness is not counted.
+Opening so from a jam's start was played in four rooms with two jams of 8 s. Their misses went from 158 to 511, and each lost 0.9 to 4.6 dB. Their ghosts went from 6 to 7, and wrong links from 7 to 3.
+The limit of 10 s was set so that those jams stay as they were. What opening costs in a long jam was not measured.
+
+**Left to try.** Go back for those 0.4 s. Or owe the talker what was left out, and fetch it after the jam.
+
+**Test.** `tests/gateway/test_purses.py::test_with_no_head_a_spent_talker_who_speaks_has_a_stream_again`, whose case of 2 s is an expected failure.

@@ -117,24 +117,27 @@ def test_with_no_head_a_resting_stream_ends_unless_its_microphone_is_the_loudest
         assert {frame.stream for frame in named_frames(room)[-10:]} == {loudest}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PU2: only a head's word opens a purse")
-def test_with_no_head_a_spent_talker_who_speaks_has_a_stream_again() -> None:
+_PU2 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="PU2: for 10 s, only a head's word opens a purse")
+
+
+@pytest.mark.parametrize("others_turn_s", [pytest.param(2, marks=_PU2), 12])
+def test_with_no_head_a_spent_talker_who_speaks_has_a_stream_again(others_turn_s: float) -> None:
     with room_with_a_talker(talkers=2) as (room, heads):
         references = {plan_id_of(frame.stream): frame.reference for frame in named_frames(room)}
         first, second = references
 
-        def speak(talker: int) -> None:
+        def speak(talker: int, for_s: float) -> None:
             def level(node: int, true_s: Any) -> Any:
                 return (0.02 if node == references[talker] else 0.005) * np.sin(3000 * true_s)
 
             with patch.object(stubs, "level", level):
-                room.run(2)
+                room.run(for_s)
 
         heads.are_heard = False
         room.run(0.5)
-        speak(first)
+        speak(first, others_turn_s)
         began_at = room.now
-        speak(second)
+        speak(second, 2)
         assert second in {plan_id_of(frame.stream) for frame in named_frames(room) if frame.captured_at > began_at}
 
 

@@ -12,7 +12,7 @@ out under that talker's name until they surely speak again. journal/the-purse.md
 from typing import NamedTuple
 
 BREAK_EVEN = 0.65
-_SURE = 0.8
+SURE = 0.8
 
 
 class Purse(NamedTuple):
@@ -24,7 +24,7 @@ class Purse(NamedTuple):
 
         `turn` is the chance that the frame is in its talker's turn.
         """
-        is_their_speech = energy > 0 and turn >= _SURE
+        is_their_speech = energy > 0 and turn >= SURE
         if self.is_shut and not is_their_speech:
             return self
         balance = self.balance + energy * (turn - BREAK_EVEN)
