@@ -71,9 +71,9 @@ class Attendance:
         if listening.has_listened:
             listened.append((listening.first_slot, listening.stop_slot))
         self._spans = []
-        saved_before = max(self._oldest_slot, listening.saved_slot)
+        unsaved = Moments([(self._oldest_slot, math.inf)]) - listening.saved_slots
         for first, stop in listened:
-            if stop > saved_before:
+            if unsaved.overlap(first, stop):
                 microphones = self._recorded_in(ledger, listening.label_at(int(first))) & expected
                 started_at_s = self._time.local_s(first * SLOT_S)
                 microphones -= {node for node in microphones if self._left_before(node, started_at_s)}
@@ -86,6 +86,8 @@ class Attendance:
         """Adds to the open meeting's microphones. One that fell silent as the room began to listen may have obeyed."""
         received, listening = self._received, self._listening
         microphones = set(received.recording)
+        for span in self._spans:  # one that only a predecessor has heard may have missed that span's stop
+            microphones |= {node for node in span.microphones if received.heard_at_s.get(node, -math.inf) == -math.inf}
         for node in received.fitness.handicaps.keys() - received.fitness.without_microphone:
             heard_after_s = received.heard_at_s.get(node, -math.inf) - listening.state.start
             if -_SKETCHED_WITHIN_S < heard_after_s < _STARTING_S and not received.reaches(node, now_s):

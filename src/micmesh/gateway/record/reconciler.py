@@ -189,7 +189,7 @@ class Reconciler:
         while self._inherited:
             slots = settled.slots_of(self._inherited.pop(), time, self._playouts.now_slot)
             self._settled, self._stored = self._settled | slots, slots | (self._stored or ())
-        self._settled |= [(EARLIEST_SLOT, listening.saved_slot)]
+        self._settled |= listening.saved_slots
         if self._stored is None and (known := self._writer.known):
             self._begin_the_books(known.summary)
 

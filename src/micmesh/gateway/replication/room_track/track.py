@@ -177,7 +177,7 @@ class RoomTrack:
     def _read_the_archive(self, known: Known, began_slot: int) -> None:
         """A predecessor whose clock was ahead may have dated its frames into the future, which proves nothing."""
         stored = self._slots_of(known.summary.tracked) & [(-math.inf, began_slot)]
-        self._fetched |= [*stored, (-math.inf, self._context.listening.saved_slot)]
+        self._fetched |= stored | self._context.listening.saved_slots
         self._unordered_from_slot = min((first for first, _ in stored), default=math.inf)
         self._has_read_the_archive = True
 
@@ -228,7 +228,7 @@ class RoomTrack:
         for listen, _, stop in self._orders.spans:
             if listen.label not in self._promised and self._has_read_the_archive:
                 self._promised.add(listen.label)
-                if stop == math.inf or self._slot_at(stop) > self._context.listening.saved_slot + 1:
+                if stop == math.inf or self._slot_at(stop) - 2 not in self._context.listening.saved_slots:
                     self._orders.ledger.add(tracked_note(listen.meeting, take_for(self._term, listen.label)))
 
     def _give_up(self, slots: Moments, now_s: float) -> None:
