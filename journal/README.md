@@ -55,6 +55,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [one-learned-choice.md](one-learned-choice.md) | One small model foretells each frame's risks, and the cheapest form goes out. It replaces doubts, rests and purity. |
 | [spent-streams.md](spent-streams.md) | A stream that can neither cover a risk nor safely be silent ends. The trials of the learned choice against the hand rules. |
 | [the-purse.md](the-purse.md) | A stream's sound is counted where it is published, and no head mutes a known risk to keep it pure. |
+| [breaking-the-purse.md](breaking-the-purse.md) | What a tester did to that on real processes, beside the last version, and what counting a jam had broken. |
 | [breaking-the-learned-choice.md](breaking-the-learned-choice.md) | A new head took an old stream for spent, and a new coordinator linked a spent one to a stranger. What held, and what was not tried. |
 | [noisy-microphones.md](noisy-microphones.md) | A microphone is noisy only if its own floor drowns its own speech. |
 | [small-rooms.md](small-rooms.md) | With two to four microphones, `separate` decides anew who spoke when. |
