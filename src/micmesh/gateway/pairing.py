@@ -81,7 +81,8 @@ class Pairing:
 
     def with_the_twins(self, inputs: Sequence[Input]) -> Sequence[Input]:
         """Returns a step's inputs, and the datagrams that the twin has passed on."""
-        if times_s := [arrival.at_s for arrival in inputs if type(arrival) is Arrival]:
+        is_own = self._context.link.is_own
+        if times_s := [arrival.at_s for arrival in inputs if type(arrival) is Arrival and not is_own(arrival)]:
             if self.mirror and self._radio_at_s > -math.inf:
                 deaf_s = max(map(sub, times_s, [min(self._radio_at_s, times_s[0]), *times_s]))
                 self.succession.deaf_spells.note(deaf_s, times_s[-1])
