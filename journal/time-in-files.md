@@ -28,7 +28,7 @@ Always splitting would be the simplest rule. It would pay those 3 dB on every fi
 ## Time that only some takes have
 
 A vote alone was rejected. Several recorders can be paused by one hand, and the speech that one other recorded meanwhile would be thrown away. So new sound always stays.
-A repeat is found in the take itself, by the autocorrelation of the signs of its steps, and needs no vote. Silence needs most devices against it.
+A repeat is found in the take itself, by the autocorrelation of the signs of its steps, and needs no vote. It must be no longer than the gap, or it is [the room's own](bugs/BT2-looped-music-was-taken-for-a-repeated-buffer.md). Silence needs most devices against it.
 Noise that a recorder invents is still taken for new sound.
 
 ## Files that are not one person each

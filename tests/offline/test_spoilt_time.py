@@ -108,3 +108,51 @@ def test_microphones_in_one_spot_are_warned_of(radius_m, is_one_spot):
         warnings.simplefilter("always")
         micmesh.separate(sound, rate_hz=RATE_HZ)
     assert any("one spot" in str(warning.message) for warning in caught) == is_one_spot
+
+
+@pytest.mark.parametrize("spoilt", [1, 2])
+def test_a_recorders_microphones_stay_the_same_though_only_one_of_its_files_has_a_late_input(
+    tmp_path, edit, mics, spoilt
+):
+    for number, span_s in (1, (0, 27)), (2, (33, 60)):
+        sounds = cut(mics[:4], span_s)
+        if number == spoilt:
+            sounds[2] = np.roll(sounds[2], 1000)
+        wav(tmp_path / f"take{number}.wav", sounds)
+    programme = edit().programme
+    names = [sorted({programme.recordings[row].name for row in rows}) for rows in programme.microphones]
+    assert names == [[f"take{number}.wav, channel {channel}" for number in (1, 2)] for channel in (1, 2, 3, 4)]
+
+
+def looped_music(seconds, loop_s=4):
+    """Returns (microphone, sample), as four microphones hear it, each with its own noise."""
+    random, times = np.random.default_rng(0), np.arange(loop_s * RATE_HZ) / RATE_HZ
+    loop = random.normal(0, 0.3, len(times)) * np.exp(-20 * (times % 0.5))
+    for onset in np.arange(0, loop_s, 0.25):
+        loop += np.sin(2 * np.pi * random.uniform(200, 1500) * times) * np.exp(-4 * ((times - onset) % loop_s))
+    echoes = random.normal(0, 0.03, (4, 3000)) * np.exp(-np.arange(3000) / 700)
+    echoes[:, 0] = 1
+    heard = oaconvolve(0.03 * np.resize(loop, (1, seconds * RATE_HZ)), echoes, axes=1)[:, : seconds * RATE_HZ]
+    return heard + random.normal(0, 2e-4, heard.shape)
+
+
+def test_looped_music_is_not_cut_from_the_others_when_one_recorder_pauses_in_it(tmp_path, edit, mics):
+    for number, sound in enumerate(np.c_[cut(mics[:4], (0, 25)), looped_music(28), cut(mics[:4], (25, 50))]):
+        wav(tmp_path / f"{number}.wav", cut(sound, (0, 35), (43, 78)) if number == 1 else sound)
+    assert len(edit().programme.span) / RATE_HZ == pytest.approx(78, abs=0.05)
+
+
+def test_a_buzz_is_not_cut_from_one_recorder_when_the_other_drops_some_speech(tmp_path, edit, mics):
+    sounds, times = cut(mics[:2], (0, SECONDS)), np.arange(SECONDS * RATE_HZ) / RATE_HZ
+    sounds[:, 22 * RATE_HZ : 24 * RATE_HZ] = np.random.default_rng(0).normal(0, 1e-4, (2, 2 * RATE_HZ))
+    buzz = sum(np.sin(2 * np.pi * 50 * harmonic * times + harmonic**2) / harmonic for harmonic in range(1, 80))
+    wav(tmp_path / "0.wav", sounds[0] + 0.004 * buzz)
+    wav(tmp_path / "1.wav", dropped(sounds[1], 20 * RATE_HZ, RATE_HZ // 2))
+    assert len(edit().programme.span) / RATE_HZ == pytest.approx(SECONDS, abs=0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN3: two repeats in a few seconds look like one pause")
+def test_two_repeats_that_are_close_together_are_both_taken_out(tmp_path, edit, mics):
+    for number, sound in enumerate(cut(mics[:4], (0, SECONDS))):
+        wav(tmp_path / f"{number}.wav", cut(sound, (0, 20), (18, 25), (23, SECONDS)) if number == 1 else sound)
+    assert len(edit().programme.span) / RATE_HZ == pytest.approx(SECONDS, abs=0.05)

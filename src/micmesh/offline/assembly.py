@@ -89,7 +89,7 @@ def programme_of(clips: Sequence[Clip], alignment: Alignment) -> Programme:
 def _by_microphone(clips: Sequence[Clip]) -> list[list[int]]:
     rows: dict[tuple[int, int], list[int]] = {}
     for row in sorted(range(len(clips)), key=lambda row: clips[row].piece.begins):
-        rows.setdefault((clips[row].piece.device, clips[row].channel), []).append(row)
+        rows.setdefault(clips[row].piece.microphone(clips[row].channel), []).append(row)
     return [rows[microphone] for microphone in sorted(rows)]
 
 

@@ -100,7 +100,7 @@ class Folder:
         if schedules := true_rates(found, stated_hz, self._scratch.tape):
             found = self._put_right(schedules, stated_hz)
         pieces = self._with_devices(self._end_to_end(found))
-        if (count := len({(it.device, channel) for it in pieces for channel in it.take.tracks})) > MOST_RECORDINGS:
+        if (count := len({it.microphone(channel) for it in pieces for channel in it.take.tracks})) > MOST_RECORDINGS:
             raise InputError(f"{printable(self._source)} holds {count} microphones; give up to {MOST_RECORDINGS}")
         pieces.sort(key=lambda piece: (*_worth(self._first_track(piece.take)), piece.first))
         self.clips, alignment = assemble(pieces, advance)
@@ -244,7 +244,19 @@ class Folder:
         return joined
 
     def _with_devices(self, pieces: Sequence[Piece]) -> list[Piece]:
-        """A take goes on from one of the same form that has ended, and has the likest name."""
+        """Each of a recorder's clocks is a device. Only some of its files may have channels that are out of step."""
+        tracks = {piece.take: self._first_track(piece.take) for piece in pieces}
+        firsts: dict[Stream | None, Take] = {}  # the take that stands for each stream
+        for take in self._tracks_of:
+            if take in tracks:
+                firsts.setdefault(tracks[take].stream, take)
+        recorders = self._recorders([replace(piece, take=firsts[tracks[piece.take].stream]) for piece in pieces])
+        clocks = {take: (recorders[firsts[track.stream]], track.clock) for take, track in tracks.items()}
+        devices = {clock: device for device, clock in enumerate(sorted({*clocks.values()}))}
+        return [replace(piece, device=devices[clocks[piece.take]], recorder=clocks[piece.take][0]) for piece in pieces]
+
+    def _recorders(self, pieces: Sequence[Piece]) -> dict[Take, int]:
+        """Returns each take's. A take goes on from one of the same form that has ended, and has the likest name."""
         takes = [take for take in self._tracks_of if any(piece.take is take for piece in pieces)]
         begins = {take: min(it.begins for it in pieces if it.take is take) for take in takes}
         ends = {take: max(it.ends for it in pieces if it.take is take) for take in takes}
@@ -254,22 +266,20 @@ class Folder:
             has_ended = ends[earlier] - begins[later] < min(_MOST_OVERLAP, len(earlier) / 4, len(later) / 4)
             if not (has_ended and one.stream and other.stream and one.stream.form == other.stream.form):
                 return 0
-            if one.clock != other.clock:
-                return 0
             return SequenceMatcher(None, one.file, other.file).ratio()
 
-        latest: list[Take] = []  # of each device
-        devices: dict[Take, int] = {}
+        latest: list[Take] = []  # of each recorder
+        recorders: dict[Take, int] = {}
         waiting = sorted(takes, key=begins.__getitem__)
         while waiting:
             together = [take for take in waiting if begins[take] < ends[waiting[0]] - _MOST_OVERLAP] or waiting[:1]
-            kin = ((kinship(it, take), device, take) for device, it in enumerate(latest) for take in together)
-            likeness, device, take = max(kin, key=lambda each: each[0], default=(0, 0, waiting[0]))
+            kin = ((kinship(it, take), recorder, take) for recorder, it in enumerate(latest) for take in together)
+            likeness, recorder, take = max(kin, key=lambda each: each[0], default=(0, 0, waiting[0]))
             if likeness < _LIKE_NAMES:
-                device, take = len(latest), waiting[0]
-            latest[device : device + 1], devices[take] = [take], device
+                recorder, take = len(latest), waiting[0]
+            latest[recorder : recorder + 1], recorders[take] = [take], recorder
             waiting.remove(take)
-        return [replace(piece, device=devices[piece.take]) for piece in pieces]
+        return recorders
 
 
 def printable(path: Path | str) -> str:

@@ -22,6 +22,7 @@ _UNSURE_PLACE = 3 * RATE_HZ  # and its place
 _SHORTEST_BUFFER = RATE_HZ // 50
 _TRIED_BUFFERS = 3
 _REPEAT_ERROR = 0.1  # the share of two stretches' energy that is in their difference
+_GLANCE, _GLANCE_ERROR = RATE_HZ // 8, 0.3  # the same, in so short a stretch
 _SILENCE = 0.01  # of the power of the recording's quieter moments
 
 
@@ -98,8 +99,16 @@ def _repeat_in(steps: Floats, length: int) -> range | None:
         errors[energies <= 1e-9 * energies.max()] = 1  # silence repeats nothing
         if errors.min() < _REPEAT_ERROR:
             first = buffer + int(errors.argmin())
-            return range(first, first + whole)
+            is_the_rooms_own = _repeated_length(earlier, later) > whole + 2 * _GLANCE
+            return None if is_the_rooms_own else range(first, first + whole)
     return None
+
+
+def _repeated_length(earlier: Floats, later: Floats) -> int:
+    """Returns how much of the later sound is like the earlier. Looped music or a buzz repeats for longer than a gap."""
+    energies = _sums(earlier**2 + later**2, _GLANCE)
+    is_alike = _sums((later - earlier) ** 2, _GLANCE) < _GLANCE_ERROR * energies
+    return int(np.count_nonzero(is_alike & (energies > 1e-9 * energies.max())))
 
 
 def _silence_in(steps: Floats, length: int) -> range | None:

@@ -63,6 +63,7 @@ class Piece:
     marks: Floats  # positions in the take
     offsets: Floats  # at each: the timeline's time, less that position
     device: int = 0  # pieces of one device never overlap, and have the same microphone on the same channel
+    recorder: int | None = None  # devices of one recorder have the same too: its channels need not share a clock
 
     @classmethod
     def whole(cls, take: Take) -> Self:
@@ -84,6 +85,10 @@ class Piece:
 
     def positions(self, times: Floats) -> Floats:
         return times - np.interp(times, self.marks + self.offsets, self.offsets)
+
+    def microphone(self, channel: int) -> tuple[int, int]:
+        """Returns a key that is the same in all pieces that have that channel's microphone."""
+        return self.device if self.recorder is None else self.recorder, channel
 
     def track(self, channel: int) -> Recording:
         return self.take.tracks[channel].within(self.first, self.stop)
