@@ -1228,3 +1228,15 @@ Each was compared with ec6774fb by a tester who wrote none of them.
 | `proxy/test_readings.py` and `test_lines.py` use a meeting with their streams' label; `test_lone_captioner.py` passes one argument less | As strict. Without that label the board would hold back every line, and a check that words are absent would judge nothing. |
 | `gateway/test_room_track.py` and `field/test_stopping_a_host.py` ask for the room track | As strict. The other exports of the streams alone, in the tests and the audit, never read that file. |
 | `proxy/test_crossing_transcripts.py`, the sentence that the close cuts | **Easier, of need,** and the old form fails. Its draft reached past the close, and a phone now loses all of such a draft, where it had kept it. The new form does not cover that, and cuts the wait for a final line from 10 s to 2. On real processes a close in mid-sentence left a final line in 8 of 8, also with the gateway 0.6 s late. |
+
+## A second reading of the tests of twins and of stops
+
+Each was compared with ec6774fb by a tester who wrote none of them.
+
+| Check | Verdict |
+|---|---|
+| `gateway/test_split_rooms.py`, two gateways that no node hears, of which the leader is heard again | Changed with the design, and as strict. It allows no takeover and no repeat, where it demanded one and allowed a second. The limits on recovery and holes stay. |
+| `test_host_stop.py`, a server that never answers | As strict. The old form demanded ND5, and the new one still shows that the wait ends. Nothing asks that a host whose proxy never answered does not wait. |
+| The simulator's gateway pings for its proof | Stricter for a twin's cable, which can now lose a ping. It had got **easier** for three tests with no proxy, whose pings were answered. They no longer are, and the tests pass. |
+| A long stall of both gateways; the last words in a jam | Stricter. Two expected failures must now pass, unchanged. |
+| `phones/test_host.py` also looks at the room's page | It had got **easier:** the browser that read the captions had signed in as staff first. They are read by a new browser again, and it passes. |

@@ -1,6 +1,7 @@
 """A split room has a gateway and nodes on each side, and both sides may go on."""
 
-from contextlib import AbstractContextManager, ExitStack
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from itertools import pairwise
 from unittest.mock import patch
 
@@ -11,6 +12,7 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Frame, SameTalker
 from micmesh.gateway.core import Gateway
 from micmesh.gateway.failover.rival import Rival
+from micmesh.gateway.twin.succession import Succession
 from micmesh.lab.emulation.channel import Reception
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz import lasting
@@ -32,9 +34,11 @@ def split(room: StubbedRoom, nodes_with_the_leader: int, for_s: float) -> None:
     room.strike(do="partition", target="any", count=nodes_with_the_leader, with_gateway=True, for_s=for_s)
 
 
-def without_a_proxy() -> AbstractContextManager[object]:
-    """Nobody tells the standby that the room is being served."""
-    return patch.object(Gateway, "hear_of_a_leader")
+@contextmanager
+def without_a_proxy() -> Iterator[None]:
+    """Nobody tells the standby that the room is being served, or answers its pings."""
+    with patch.object(Gateway, "hear_of_a_leader"), patch.object(Succession, "note_a_pong"):
+        yield
 
 
 def with_a_proxy_on_each_side() -> AbstractContextManager[object]:

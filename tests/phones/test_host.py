@@ -73,7 +73,8 @@ async def test_three_browsers_make_a_room_and_a_fourth_reads_its_captions(tmp_pa
         await until(page, "document.querySelector('#troubles').textContent.includes('nothing is being recorded')")
         assert "all is well" not in await page.inner_text("body") and "0 / 3" in await page.inner_text("main")
         await look_at(page, "no-sound")
-        await page.goto(await room.captions_link())
+        await page.close()
+        page = (await start(await room.captions_link())).page
         at = time.time() + 8
         for node, phone in enumerate(phones):
             await phone.cue(scene.mic(node, 0, scene.samples), at)
