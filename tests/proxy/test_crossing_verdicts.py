@@ -9,8 +9,8 @@ from tests.proxy.two_proxies import SecondProxy
 from tests.proxy.virtual_venue import VirtualVenue
 
 
-async def leave_a_doubt(venue: VirtualVenue) -> str:
-    """Of the stream 701-again. Returns the meeting's id."""
+async def leave_a_doubt(venue: VirtualVenue, named: str = "701") -> str:
+    """Of each of the streams 701 and 701-again that is not named. Returns the meeting's id."""
     meeting = await venue.open()
     await venue.speak("701")
     for action in ("mute", "unmute"):
@@ -18,7 +18,7 @@ async def leave_a_doubt(venue: VirtualVenue) -> str:
     await venue.speak("701-again")
     await venue.switch("close")
     await asyncio.sleep(3)
-    assert venue.left_a_doubt(await venue.erase(meeting, "1", "701"))
+    assert venue.left_a_doubt(await venue.erase(meeting, "1", named))
     await asyncio.sleep(15)
     return meeting
 
@@ -61,5 +61,50 @@ def test_of_a_keep_and_an_erase_that_cross_at_most_one_is_confirmed_and_that_one
             await asyncio.sleep(15)
             assert (keep, erase) != (200, 200)
             assert venue.on_disk == venue.served == (set() if erase == 200 else {"701-again"})
+
+    venue.play(story)
+
+
+def test_a_keep_that_an_erase_has_crossed_is_not_confirmed_when_it_is_repeated(tmp_path: Path) -> None:
+    """BE1. After a 503, the library and the pages ask the next proxy, under the same key."""
+    venue = VirtualVenue(tmp_path)
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        async with SecondProxy(venue) as second:
+            meeting = await leave_a_doubt(venue)
+            doubts, save, may_save = venue.doubts(meeting), venue.custodian.save, asyncio.Event()
+
+            async def save_slowly() -> None:
+                await may_save.wait()
+                await save()
+
+            venue.custodian.save, venue.gateway_answers = save_slowly, False
+            keep = asyncio.create_task(venue.settle(meeting, erase=False, doubts=doubts, key="a key"))
+            await asyncio.sleep(0.01)
+            assert await second.settle(meeting, erase=True, doubts=doubts) == 200
+            venue.gateway_answers = True
+            may_save.set()
+            assert await keep == 503 and not venue.on_disk
+            for proxy in (second, venue):
+                assert await proxy.settle(meeting, erase=False, doubts=doubts, key="a key") == 503
+                assert "somebody was just erasing it" in proxy.answer["error"]
+
+    venue.play(story)
+
+
+def test_a_keep_that_nothing_has_crossed_is_confirmed_when_it_is_repeated(tmp_path: Path) -> None:
+    """Another doubt of its meeting has been erased."""
+    venue = VirtualVenue(tmp_path)
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        async with SecondProxy(venue) as second:
+            meeting = await leave_a_doubt(venue, named="")
+            erased, kept = venue.doubts(meeting)
+            assert await venue.settle(meeting, erase=True, doubts=[erased]) == 200
+            for proxy in (venue, second):
+                assert await proxy.settle(meeting, erase=False, doubts=[kept], key="a key") == 200
+            assert len(venue.served) == 1
 
     venue.play(story)

@@ -17,6 +17,7 @@ from aiohttp import web
 from yarl import URL
 
 from micmesh.archive.moments import Speech
+from micmesh.common import IDEMPOTENCY_KEY
 from micmesh.devices import ledger_file
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Event, Frame
@@ -42,10 +43,14 @@ _BEGINS_AT = 1_800_000_000.0
 
 
 async def _call(routes: Sequence[web.RouteDef], method: str, path: str, body: object, **names: str) -> bytes:
-    """Gives a request to its handler, with no socket. `path` ends the route's pattern; `names` are also the query."""
+    """Gives a request to its handler, with no socket. `path` ends the route's pattern; `names` are also the query.
+
+    The name `key` is its Idempotency-Key.
+    """
+    headers = {IDEMPOTENCY_KEY: names.pop("key")} if "key" in names else {}
     route = next(it for it in routes if it.method == method and it.path.endswith(path))
     request = Mock(match_info={"room": ROOM, **names}, query=names, rel_url=URL(path), body=msgspec.json.encode(body))
-    request.__getitem__, request.headers = Mock(return_value=Mock(grant=None, arrived_s=time.monotonic())), {}
+    request.__getitem__, request.headers = Mock(return_value=Mock(grant=None, arrived_s=time.monotonic())), headers
     handler: Callable[[Any], Awaitable[Any]] = route.handler
     return bytes((await handler(request)).body)
 
@@ -217,10 +222,10 @@ class VirtualVenue:
         assert await self.order("GET", "/erasure", meeting=meeting, talker=talker, streams=named) == 200, self.answer
         return self.answer
 
-    async def settle(self, meeting: str, *, erase: bool, doubts: Sequence[str] | None = None) -> int:
+    async def settle(self, meeting: str, *, erase: bool, doubts: Sequence[str] | None = None, key: str = "") -> int:
         """All of its doubts, unless some are named."""
         named = self.doubts(meeting) if doubts is None else doubts
-        return await self.order("POST", "/settle", {"erase": erase, "doubts": named}, meeting=meeting)
+        return await self.order("POST", "/settle", {"erase": erase, "doubts": named}, meeting=meeting, key=key)
 
     def left_a_doubt(self, status: int) -> bool:
         """Whether the last answer says that its erasure stands, and that some sound waits for a person."""

@@ -53,10 +53,15 @@ class ErasingApi:
     async def _decide(self, request: web.Request) -> web.StreamResponse:
         verdict = await read_json(request, _Verdict)
         meeting, is_done = await self._meeting_api.bind(request, Need.ARCHIVE, verdict)
-        if is_done:
-            return await self._erase(request, meeting, is_a_verdict=True)
         parts, key = self._meetings.of(meeting.room), request_key(request, verdict)
-        room, _, custodian = parts
+        kept = settling.kept_by(parts.room, meeting.id, key) if is_done else await self._give(verdict, meeting, key)
+        answer = await self._erase(request, meeting, is_a_verdict=True)
+        await settling.require_kept(parts, meeting.id, kept)
+        return answer
+
+    async def _give(self, verdict: _Verdict, meeting: MeetingView, key: str) -> list[settling.Decided]:
+        """Writes the verdict's facts, and returns what it keeps. Raises RefusalError."""
+        room, _, custodian = parts = self._meetings.of(meeting.room)
         doubts = await settling.doubts_now(parts, meeting.id)
         if not custodian.doubt(meeting):
             raise RefusalError(409, "nothing of this meeting is in doubt")
@@ -66,19 +71,16 @@ class ErasingApi:
         if verdict.erase and named:
             await settling.announce_erasing(parts, named)
             if room.has_done(key):  # by a repeat of this request, meanwhile
-                return await self._erase(request, meeting, is_a_verdict=True)
+                return []
         settling.require_undecided(room, named)
-        room.note_request(meeting.id, key)
+        kept = settling.note_verdict(room, meeting.id, key, [] if verdict.erase else named)
         for doubt in named:
             room.settle(doubt, erases=verdict.erase)
         if not doubts and verdict.erase:
             room.delete(meeting, "expired")
         elif not doubts:
             custodian.keep_despite_the_dates(meeting)
-        answer = await self._erase(request, meeting, is_a_verdict=True)
-        if not verdict.erase and named:
-            await settling.require_kept(parts, named)
-        return answer
+        return kept
 
     async def _erase(self, request: web.Request, meeting: MeetingView, *, is_a_verdict: bool = False) -> web.Response:
         room, liaison, custodian = self._meetings.of(meeting.room)

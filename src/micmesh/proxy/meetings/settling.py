@@ -16,10 +16,11 @@ from micmesh.orders.doubts import Doubt, is_undecided
 from micmesh.orders.spans import Moment, Moments
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.venue import Parts
+from micmesh.proxy.meetings.view import REQUEST
 from micmesh.web.access import RefusalError, UnfinishedError
 
 _ERASING = "erasing/"  # and a random id: the key of a note that announces a verdict
-_Announced = tuple[str, str, Moment]  # a doubt's take, one of its causes, and its places
+Decided = tuple[str, str, Moment]  # a doubt's take, one of its causes, and its places
 
 
 async def doubts_now(parts: Parts, meeting: str) -> dict[str, Doubt]:
@@ -42,10 +43,8 @@ def require_undecided(room: Room, doubts: Sequence[Doubt]) -> None:
 async def announce_erasing(parts: Parts, doubts: Sequence[Doubt]) -> None:
     """Returns once this proxy knows of every Keep that may have been confirmed. Raises RefusalError."""
     room, _, custodian = parts
-    for doubt in doubts:
-        for cause in doubt.causes:
-            announced = msgspec.json.encode((doubt.take, cause, doubt.places)).decode()
-            room.notes.keep(doubt.meeting, _ERASING + secrets.token_hex(4), announced)
+    for decided in _decided_by(doubts):
+        room.notes.keep(doubts[0].meeting, _ERASING + secrets.token_hex(4), msgspec.json.encode(decided).decode())
     with suppress(InputError):
         await custodian.share_only({doubts[0].meeting})
     try:
@@ -54,17 +53,35 @@ async def announce_erasing(parts: Parts, doubts: Sequence[Doubt]) -> None:
         raise RefusalError(503, f"nothing was done, since this proxy may have missed a verdict: {error}") from None
 
 
-async def require_kept(parts: Parts, doubts: Sequence[Doubt]) -> None:
+def note_verdict(room: Room, meeting: str, key: str, kept: Sequence[Doubt]) -> list[Decided]:
+    """Returns what that request keeps. The request's note says so too, for whichever proxy is given a repeat of it."""
+    decided = _decided_by(kept)
+    room.note_request(meeting, key, text=msgspec.json.encode(decided).decode() if decided else "")
+    return decided
+
+
+def kept_by(room: Room, meeting: str, key: str) -> list[Decided]:
+    """Returns what an earlier try of that request has kept."""
+    return msgspec.json.decode(room.notes.of(meeting).get(REQUEST + key) or "[]", type=list[Decided])
+
+
+async def require_kept(parts: Parts, meeting: str, kept: Sequence[Decided]) -> None:
     """Call it once the archive has the releases. Raises UnfinishedError if a verdict to erase may have missed them."""
+    if not kept:
+        return
     room, _, custodian = parts
     try:
         await custodian.read(is_seconded=True)
     except InputError as error:
         raise UnfinishedError(f"it is noted, but this proxy may have missed another verdict: {error}") from None
-    for key, text in room.notes.of(doubts[0].meeting).items():
+    for key, text in room.notes.of(meeting).items():
         if not key.startswith(_ERASING):
             continue
-        take, cause, places = msgspec.json.decode(text, type=_Announced)
-        alike = (doubt.places for doubt in doubts if doubt.take == take and cause in doubt.causes)
+        take, cause, places = msgspec.json.decode(text, type=Decided)
+        alike = (its_places for its_take, its_cause, its_places in kept if (its_take, its_cause) == (take, cause))
         if Moments(alike).overlap(*places):
             raise UnfinishedError("it is noted, but somebody was just erasing it; see whether it is still there")
+
+
+def _decided_by(doubts: Sequence[Doubt]) -> list[Decided]:
+    return [(doubt.take, cause, doubt.places) for doubt in doubts for cause in doubt.causes]
