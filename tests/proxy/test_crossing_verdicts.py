@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from micmesh.proxy.meetings import settling
 from tests.proxy.two_proxies import SecondProxy
 from tests.proxy.virtual_venue import VirtualVenue
 
@@ -106,5 +107,26 @@ def test_a_keep_that_nothing_has_crossed_is_confirmed_when_it_is_repeated(tmp_pa
             for proxy in (venue, second):
                 assert await proxy.settle(meeting, erase=False, doubts=[kept], key="a key") == 200
             assert len(venue.served) == 1
+
+    venue.play(story)
+
+
+def test_an_erase_is_refused_if_a_keep_is_confirmed_just_before_it_announces_itself(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    venue, announce = VirtualVenue(tmp_path), settling.announce_erasing
+
+    async def story() -> None:
+        async def announce_late(*arguments) -> None:
+            assert await venue.settle(meeting, erase=False) == 200
+            await announce(*arguments)
+
+        monkeypatch.setattr(settling, "announce_erasing", announce_late)
+        await venue.start_the_proxy()
+        async with SecondProxy(venue) as second:
+            meeting = await leave_a_doubt(venue)
+            assert await second.settle(meeting, erase=True) == 409
+            await asyncio.sleep(15)
+            assert venue.whole == venue.served == {"701-again"}
 
     venue.play(story)
