@@ -1240,3 +1240,17 @@ Each was compared with ec6774fb by a tester who wrote none of them.
 | The simulator's gateway pings for its proof | Stricter for a twin's cable, which can now lose a ping. It had got **easier** for three tests with no proxy, whose pings were answered. They no longer are, and the tests pass. |
 | A long stall of both gateways; the last words in a jam | Stricter. Two expected failures must now pass, unchanged. |
 | `phones/test_host.py` also looks at the room's page | It had got **easier:** the browser that read the captions had signed in as staff first. They are read by a new browser again, and it passes. |
+
+## What an erasure names, and the archive against the ledger
+
+The reader wrote none of these changes, and compared each with ec6774fb.
+
+| Check | Verdict |
+|---|---|
+| `archive/test_archivist.py`: `verify` of a room whose sound has expired gives 0, where it gave 2 | As strict. The 2 was [OT6](bugs/OT6-the-status-of-verify.md). The line before still asks that no sound is left. On real servers, a room that they do not have still gives 2. |
+| `life/safeguards.py`, `life/test_forged_facts.py`, `benchmarks/stubbed_audit.py`: the new form of `Room.erase` | As strict. Each names the streams that it named. |
+| `archive/test_absent_sound.py`, `archive/test_wrong_clocks.py`: the new form of `find_speech` | As strict. Both search as an order does, which is the old search, remarks included. |
+| `proxy/test_meetings.py`: its stand-in for the search takes any arguments | As strict. It never read them. |
+| `planted_bugs.toml`: four bugs follow their code, and two are new | Each does the same harm, and all six are now caught. One of the new ones passed the tests of crossing verdicts, so [a test was added](breaking-the-erasures.md). |
+| `audit/PROMISES.md`: a run's copy has orders | Stricter. It drops an excuse for `track_not_whole`, whose code is unchanged. |
+| `proxy/test_named_streams.py`, which was not listed | Stricter: it also asks for one doubt. |
