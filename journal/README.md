@@ -126,10 +126,12 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [scale.md](scale.md) | 1,800 nodes on 16 machines: rooms share only the door and the archive, and what would break first at 300. |
 | [long-runs.md](long-runs.md) | Each station's own memory is counted on virtual time, and stayed flat for eight hours in a very small room. |
 | [clearance.md](clearance.md) | One check lets each byte leave for a token, a stop outlasts its connection, and no file is written on the proxy's loop. |
+| [breaking-the-clearance.md](breaking-the-clearance.md) | A try at those fixes on real processes: a close that was given up reached the next meeting. |
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
 | [front-door-attack.md](front-door-attack.md) | Roles, codes, floods and mute held under two independent attacks. What they found is mended, but for two small things. |
 | [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |
 | [what-an-erasure-names.md](what-an-erasure-names.md) | One function gives an erasure and its preview, and the room track goes with the order. |
+| [breaking-the-erasures.md](breaking-the-erasures.md) | An attempt to make an erasure take more than its preview, and `verify` fail a sound venue. |
 | [erasing-remarks.md](erasing-remarks.md) | An erasure doubts only the nameless remarks that its voice and place do not clear. |
 | [speech-once.md](speech-once.md) | Speech that no head gave to a talker is exported once. |
 | [one-leader.md](one-leader.md) | Only the side of a split with most of the nodes goes on. |

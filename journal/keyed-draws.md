@@ -33,7 +33,7 @@ Of 3,030 tests that use the radio, 11 failed. That is what any change to a messa
 | A paused gateway | [KD2](bugs/KD2-a-stream-waited-for-sound-that-nobody-had.md) | Fixed |
 | Twenty jammed rooms, of which one lost a talker | Not traced. It passed again after other changes to the gateway, which proves nothing. | A lead |
 | Nodes' disks after an outage, three cases | They are clear after 24 s in 14 rooms of 20, and after up to 29 s in the rest. The test allowed 25. | That demand is an expected failure of JD1 |
-| A stall | [KD3](bugs/KD3-a-stall-makes-a-node-write.md) | An expected failure |
+| A stall | [KD3](bugs/KD3-a-stall-makes-a-node-write.md) | It passed again after later changes |
 | A halted master | It stays 1.5 ms out in 3 rooms of 140, and in none of 100 with the old draws | An expected failure of U50 |
 | Clocks under a loss of 25% | A booting node begins a time base of its own, before any sound: in 137 rooms of 800, and in 100 with the old draws | The test counts steps from the first sound |
 | A frame beside `groups` | It needed the archive to be idle at 3 s | It waits for that |

@@ -117,11 +117,8 @@ def logged(seen, kind, field):
     return [note.fields[field] for note in seen.notes if note.kind == kind]
 
 
-_KD3 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="KD3: in one room of eight, a node writes")
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [pytest.param(1, marks=_KD3), 2, 3])
+@pytest.mark.parametrize("seed", [1, 2, 3])
 def test_a_stall_puts_no_sound_on_the_nodes_disks(seed):
     assert not stalled_room(seed).files["audio"]
 
