@@ -23,6 +23,9 @@ The strict judge calls it `plain_gap`: in a third room, on real processes, a tal
 Opening so from a jam's start was played in four rooms with two jams of 8 s. Their misses went from 158 to 511, and each lost 0.9 to 4.6 dB. Their ghosts went from 6 to 7, and wrong links from 7 to 3.
 The limit of 10 s was set so that those jams stay as they were. What opening costs in a long jam was not measured.
 
+**It mends little on real processes.** In a room with a jam of 30 s and 29 s of speech in it, 15 s were still in no stream of their talker's. Three runs before it had 13, 17 and 18 s, and one of ec6774fb had 3.5 s.
+Two talkers who spoke for 6 s each got no stream in the jam, though nameless remarks later had nearly all of it. That was not traced. In the audit's room, a talker still lacked 31 s, and the strict judge found no `plain_gap`. Each was one run.
+
 **Left to try.** Go back for those 0.4 s. Or owe the talker what was left out, and fetch it after the jam.
 
 **Test.** `tests/gateway/test_purses.py::test_with_no_head_a_spent_talker_who_speaks_has_a_stream_again`, whose case of 2 s is an expected failure.
