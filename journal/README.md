@@ -93,6 +93,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [room-track.md](room-track.md) | Every moment of listening is saved, as one bare microphone. |
 | [one-reconciler.md](one-reconciler.md) | The settled spans are stored, and one pure function says what the record lacks. |
 | [absent-microphones.md](absent-microphones.md) | Nothing is final without half of a meeting's microphones. |
+| [breaking-the-quorum.md](breaking-the-quorum.md) | What a tester did to that wait, and how a later meeting had ended it. |
 | [remarks-under-a-voice.md](remarks-under-a-voice.md) | A remark is linked only if its microphone has mostly its own voice. |
 | [stops.md](stops.md) | A stop stays on each node's disk until a start has lifted it. |
 | [only-a-seal-destroys.md](only-a-seal-destroys.md) | A gateway only adds, reads and withholds. |

@@ -1254,3 +1254,21 @@ The reader wrote none of these changes, and compared each with ec6774fb.
 | `planted_bugs.toml`: four bugs follow their code, and two are new | Each does the same harm, and all six are now caught. One of the new ones passed the tests of crossing verdicts, so [a test was added](breaking-the-erasures.md). |
 | `audit/PROMISES.md`: a run's copy has orders | Stricter. It drops an excuse for `track_not_whole`, whose code is unchanged. |
 | `proxy/test_named_streams.py`, which was not listed | Stricter: it also asks for one doubt. |
+
+## A second reading of the tests of the quorum and of the new draws
+
+Each was compared with ec6774fb by a tester who wrote none of them. The counts at ec6774fb are that tester's own.
+
+| Check | Verdict |
+|---|---|
+| `proxy/test_destroying.py` gives the leader's word by a stand-in | As strict, together with `gateway/test_unsaved.py`, which asks a real leader for that word. |
+| Five files' stand-ins say `unsaved=None` | As strict for erasures, which do not read that field. **Easier** for `saving`: they now play only a gateway of 0.5.0. No test told a real leader that a later meeting was saved, which hid [ND8](bugs/ND8-a-later-meeting-ended-the-wait.md). `gateway/test_later_meetings.py` does. |
+| `gateway/outages.py` asks for 85% in `room.flac`, and waits 55 s | New since ec6774fb, and **easier** than its first form. A hole of 0.4 s in a turn of 3 s passes. ND2's holes do not. |
+| `gateway/test_outages.py` makes its own holes; `test_room_track.py` plays four seeds | Stricter, by more cases. No assertion changed. |
+| `protocol/test_timekeeper.py` at a loss of 25% | **Easier,** and no expected failure holds it: a node may step before the first sound. None may later, and all must be locked by then, which is new. At ec6774fb 1 room of 20 stepped so too. |
+| The same file's halt, seed 21 | Held, as U50. Forty seeds must still pass. |
+| `gateway/test_saving.py` waits for its precondition | As strict. If that never came, the test would hang until CI's limit. |
+| `audit/test_echoing_room.py`, seed 8 | Stricter |
+| `gateway/test_owed_sound.py` gives the spools 10 s more | **Easier,** and held as JD1 only for a killed gateway. At ec6774fb seeds 2 and 3 fail the old demand too, and seed 1 passes. |
+| `node/test_starvation.py`, no spool in a stall | Held, as KD3. Two seeds must still pass. At ec6774fb a node writes in 2 of the seeds from 3 to 12. |
+| `gateway/test_starved_second_look.py` takes the late share over four rooms | **Easier** for any one room, which may now pass 10%, and no expected failure holds that. Stricter on saving. That the talker has all its frames is asked of the first room, as before. |
