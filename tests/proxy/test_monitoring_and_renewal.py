@@ -1,6 +1,7 @@
 """What an unattended venue needs for a year: a harmless token for Prometheus, and certificates that are renewed."""
 
 import asyncio
+import codecs
 import shlex
 import ssl
 import time
@@ -13,7 +14,7 @@ import pytest
 
 from micmesh.commands.cli import main
 from micmesh.proxy.access import tokens
-from micmesh.web.certificate import LastGoodPair
+from micmesh.web.certificate import LastGoodPair, server_context
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
 from tests.proxy.test_access import MAY, SECRET, status, token
@@ -96,3 +97,25 @@ def test_the_pair_for_children_follows_each_good_renewal(tmp_path: Path) -> None
         self_signed(served, in_days=3)
         pair._follow_a_renewal()
         assert Path(f"/proc/self/fd/{pair.fileno}").read_bytes().strip() == good.strip()
+
+
+@pytest.mark.parametrize("oddity", ["byte order marks", "an old key beside the certificate", "an old certificate"])
+def test_a_child_can_use_any_two_files_that_its_parent_can(tmp_path: Path, oddity: str) -> None:
+    """QO9: OpenSSL takes the first key of a file, and skips a byte order mark only where a file begins."""
+
+    def new_pair() -> tuple[bytes, bytes]:
+        certificate, end, key = self_signed(tmp_path / "both.pem").read_bytes().partition(b"END CERTIFICATE-----\n")
+        return certificate + end, key
+
+    (certificate, key), (old_certificate, old_key) = new_pair(), new_pair()
+    contents = {
+        "byte order marks": (codecs.BOM_UTF8 + certificate, codecs.BOM_UTF8 + key),
+        "an old key beside the certificate": (certificate + old_key, key),
+        "an old certificate": (certificate, old_certificate + key),
+    }
+    files = tmp_path / "certificate.pem", tmp_path / "key.pem"
+    for file, content in zip(files, contents[oddity], strict=True):
+        file.write_bytes(content)
+    with closing(LastGoodPair(*files)) as pair:
+        server_context(*files, pair.fileno)
+        assert Path(f"/proc/self/fd/{pair.fileno}").read_bytes() == certificate + key

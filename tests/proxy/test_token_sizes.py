@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.client import Client
 from micmesh.proxy.access import tokens
@@ -29,3 +30,12 @@ def test_no_room_that_a_token_leaves_out_counts_from_before_its_issue():
     assert len(tokens.signed(SECRET, grant)) < 1000
     assert all(grant.lead_s(room, 0.0) >= lead_s for room, lead_s in leads_s)
     assert tokens.shortened(leads_s[:10]) == leads_s[:10]
+
+
+def test_many_rooms_that_are_switched_off_cost_the_others_no_sound() -> None:
+    """QL9: an unknown lead is the greatest, so those filled the token, and every other room got it too."""
+    off = [(f"room-{number}", tokens.UNKNOWN_LEAD_S) for number in range(25)]
+    leads_s = (*off, ("aspen", 0.25), ("birch", -3.0))
+    grant = replace(tokens.new_grant("AV desk", "audio", "*", 60), ahead_s=tokens.shortened(leads_s))
+    assert len(grant.ahead_s) < len(leads_s)
+    assert [(room, grant.lead_s(room, 0.0)) for room, _ in leads_s] == [*leads_s]

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import re
 import ssl
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -13,6 +14,7 @@ from cryptography import x509
 from micmesh.common import InputError
 
 _LOOK_EVERY_S = 1.0
+_PEM_BLOCK = re.compile(rb"-----BEGIN ([A-Z0-9 ]+)-----.*?-----END \1-----", re.DOTALL)
 
 _log = logging.getLogger(__name__)
 
@@ -48,7 +50,9 @@ class LastGoodPair:
             self._seen = versions
 
     def _read(self) -> bytes:
-        return b"\n".join(file.read_bytes() for file in (self._certificate, self._key) if file)
+        """Returns as one file what OpenSSL takes from the two: the first's certificates, and the second's key."""
+        certificates = _blocks_in(self._certificate, b"CERTIFICATE")
+        return certificates + _blocks_in(self._key or self._certificate, b"PRIVATE KEY")
 
     def _keep(self, pem: bytes) -> None:
         """In one write, since a child may be starting."""
@@ -80,6 +84,12 @@ def server_context(certificate: Path, key: Path | None, last_good: int | None = 
 
     (first := current).sni_callback = on_greeting  # OpenSSL calls it also for a client that names no server
     return first
+
+
+def _blocks_in(file: Path, kind: bytes) -> bytes:
+    """Returns the PEM blocks whose label ends with those words, each with a line end."""
+    blocks = _PEM_BLOCK.finditer(file.read_bytes())
+    return b"".join(block[0] + b"\n" for block in blocks if block[1].endswith(kind))
 
 
 def _is_valid(certificate: x509.Certificate) -> bool:

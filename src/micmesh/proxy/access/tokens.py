@@ -64,12 +64,23 @@ def new_grant(who: str, role: AnyRole, room: str, for_s: float, maker: Grant | N
 def shortened(leads_s: Leads) -> Leads:
     """Returns as many of the greatest as fit a QR code well, and the greatest of the rest as that of `*`.
 
+    If not even the unknown ones fit, `*` stands for those, and the known are named instead.
     A lead that is too great costs a token only sound from before its first use.
     """
     greatest_first = tuple(sorted(leads_s, key=lambda lead: -lead[1]))
-    for count, (_, lead_s) in enumerate(greatest_first):
-        if len(json.dumps(greatest_first[: count + 1])) > _MOST_LEAD_CHARACTERS:
-            return *greatest_first[:count], (EVERY_ROOM, lead_s)
+    if len(named := _first_that_fit(greatest_first)) == len(leads_s):
+        return leads_s
+    _, rest_s = greatest_first[len(named)]
+    if rest_s == UNKNOWN_LEAD_S:
+        named = _first_that_fit(tuple(lead for lead in greatest_first if lead[1] != UNKNOWN_LEAD_S))
+    return *named, (EVERY_ROOM, rest_s)
+
+
+def _first_that_fit(leads_s: Leads) -> Leads:
+    """Returns as many as fit, from the first on."""
+    for count in range(len(leads_s)):
+        if len(json.dumps(leads_s[: count + 1])) > _MOST_LEAD_CHARACTERS:
+            return leads_s[:count]
     return leads_s
 
 
