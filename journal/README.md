@@ -190,6 +190,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [promise-checks.md](promise-checks.md) | The independent check of the promises: every run, with each broken promise and its bug. |
 | [promises-0.5.md](promises-0.5.md) | That check for 0.5, with the room track and the twin. No saved frame was lost, and no run was clean. |
 | [testers-0.5.1.md](testers-0.5.1.md) | What three testers of 0.5.0 checked, what held, and the leads that they had no time for. |
+| [breaking-the-testers-fixes.md](breaking-the-testers-fixes.md) | An attempt to break the fixes of their finds, and why the stubbed audit lacked saved frames. |
 | [changed-checks.md](changed-checks.md) | Every check that changed was reviewed, in three rounds. Most weakened ones are restored; the rest are listed. |
 | [floods.md](floods.md) | No flood makes a frame late, and one kind still slows a mute. |
 | [hostile-clients.md](hostile-clients.md) | Attendees get a process of their own, every client gets a share, and a background job that dies ends its process. |

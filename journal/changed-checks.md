@@ -1200,6 +1200,16 @@ The strict judge's new rules have met only planted records.
 `tests/gateway/test_starved_second_look.py` allowed one seeded room 10% of late frames. Six rooms have from 85 to 138 of 1,247 at ec6774fb, and from 98 to 137 with the purse, against a limit of 124. The share is now taken over four rooms, with the same limit.
 Its other demands are as they were, and those on saving are now made of all four. The added rooms showed [KD4](bugs/KD4-a-starved-room-is-slow-to-find-the-next-talker.md).
 
+**A second reader,** who wrote none of this, read all that has changed since ec6774fb in `audit`, `lab/check`, `lab/fuzz` and `tests/life`. No judge there is easier in effect.
+The ten planted breaches do pass the judges of ec6774fb, and are now named. Rows 4 to 9 and 13 match the code. Of rows 1 and 10 to 12, the reader saw only the new cases and expected failures, and rows 3, 14 and 15 were not compared with f19b7a90. The exceptions:
+
+| | Verdict |
+|---|---|
+| Row 2 | **No longer true.** Since the purse, the echoing room's seeds 2 and 9 are expected failures of X5, where ec6774fb had only seed 8. That is held, and not stricter. |
+| Row 5 | Wider in one way: a doubt about any linked stream may excuse a hole, where it had to name a stream beside the hole. The archive must now have that frame, so it is stricter on the whole. |
+| `test_starved_second_look.py` | **Easier** for the first room, which may now be over 10% late if the mean of four is not. The added rooms need not have all their frames. |
+| The frames that the archive's reading lacked | [Traced](breaking-the-testers-fixes.md#the-stubbed-audits-lacking-frames): none was lost by a fault. The reader changed `benchmarks.stubbed_audit` to read sound in doubt too, as the real audit does. Nobody else has read that change. |
+
 ## With the purse
 
 A tester of [the purse](breaking-the-purse.md) compared the checks of 06df9a66 with those of ec6774fb.

@@ -13,5 +13,6 @@ Found by: a tester of the clients and connectors.
 **Cost.** A venue with such a recogniser must give it TLS, or add `--no-tls`.
 
 **What is left.** `captions`, `separate` and `archive export` are clients, and use the address that they are given, as with `--url`.
+`micmesh host` then exits with its proxy's advice to give `--no-tls`, which it does not take. With `--insecure-phones` and no `--tls-cert` it passes that option on, and so uses such a recogniser.
 
 **Test.** `tests/test_no_plain_text.py::test_a_server_sends_no_sound_to_a_recogniser_without_tls`.
