@@ -69,3 +69,5 @@ In the calm rooms the gain changed by +0.1 ± 0.4 dB. Without keynote 840060 the
 | Single frames, at risks under 2.5% | 10 in the 15 calm rooms |
 
 Not tried: real processes, words, receptions and workshops, `separate`'s gain, and a room of real builds of both protocols.
+
+After these figures, the count was limited to a jam's first 10 s: see [PU2](bugs/PU2-a-spent-talker-has-no-stream-in-a-jam.md). The jams above last 8 s, but their queues may outlast that, and they were not played again.

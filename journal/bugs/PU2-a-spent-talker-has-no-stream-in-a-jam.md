@@ -18,14 +18,17 @@ The strict judge calls it `plain_gap`: in a third room, on real processes, a tal
 
 **What was tried.** [The purse's page](../the-purse.md) has both simple ways out. Leaving a jam uncounted gave 2,125 misses of 1 dB in eight rooms, against 164. Letting one loud frame open a purse gave six wrong links in one room.
 
-**Fix.** Once a spell with no head has lasted 10 s, a purse opens when its reference has been the loudest for 0.4 s. So the wait ends, but a talker can still lack a jam's first 10 s, and the start of each turn.
+**A second try** opened a purse when its reference had been the loudest for 0.4 s, once a spell with no head had lasted 10 s.
 
 Opening so from a jam's start was played in four rooms with two jams of 8 s. Their misses went from 158 to 511, and each lost 0.9 to 4.6 dB. Their ghosts went from 6 to 7, and wrong links from 7 to 3.
 The limit of 10 s was set so that those jams stay as they were. What opening costs in a long jam was not measured.
 
-**It mends little on real processes.** In a room with a jam of 30 s and 29 s of speech in it, 15 s were still in no stream of their talker's. Three runs before it had 13, 17 and 18 s, and one of ec6774fb had 3.5 s.
+**It mended little on real processes.** In a room with a jam of 30 s and 29 s of speech in it, 15 s were still in no stream of their talker's. Three runs before it had 13, 17 and 18 s, and one of ec6774fb had 3.5 s.
 Two talkers who spoke for 6 s each got no stream in the jam, though nameless remarks later had nearly all of it. That was not traced. In the audit's room, a talker still lacked 31 s, and the strict judge found no `plain_gap`. Each was one run.
 
-**Left to try.** Go back for those 0.4 s. Or owe the talker what was left out, and fetch it after the jam.
+**Fix.** After 10 s with no head, every purse opens and nothing more is counted. That undoes the count for long jams, in which [DB2](DB2-a-jam-filled-resting-streams.md) is thus back: a missing talker is the worse bug.
+In that room of real processes, 0.1 s of the 29 were then in no stream of their talker's. That was one run, and the misses of a long jam were not measured. A talker can still lack a jam's first 10 s.
+
+**Left to try.** Owe the talker what was left out, and fetch it after the jam.
 
 **Test.** `tests/gateway/test_purses.py::test_with_no_head_a_spent_talker_who_speaks_has_a_stream_again`, whose case of 2 s is an expected failure.

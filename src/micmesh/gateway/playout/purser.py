@@ -1,9 +1,9 @@
 """Counts each frame that a stream is about to publish into its `Purse`, by what the heads have said of its talker.
 
 A head's judgement also serves for a few fallbacks after it. In a longer spell without a head, as in a jam, a resting
-talker's fallbacks are counted by how loud their reference is among the others. That sign is weak, so it opens a purse
-only in a long spell, and once it has held for a few frames. A turn that was under way is not counted, nor is an outage
-that the heads have logged. journal/the-purse.md says why.
+talker's fallbacks are counted by how loud their reference is among the others. That is too weak a sign to open a purse.
+So once such a spell is long, every purse opens and nothing is counted, or a talker would have no stream until its end.
+A turn that was under way is not counted, nor is an outage that the heads have logged. journal/the-purse.md says why.
 """
 
 import math
@@ -23,7 +23,6 @@ _RESTING = 0.5
 _LEVEL_SLOTS = 4  # over which microphones are compared
 _SHARPNESS = 4  # a microphone that is 2.4 dB louder than another is nine times as likely to be the speaker's
 _SHORT_SPELL_S = 10.0  # for so long it is better to wait for a head's word
-_OPENING_SLOTS = 6  # for which a reference must be surely the loudest
 _AWAITED_SLOTS = 16  # a purse is often shut by the unsure start of its own talker's turn
 _ASK_EVERY_SLOTS = 4
 
@@ -37,13 +36,14 @@ class Purser:
         self._slots = context.received.grids[offset]
         self._judged_slot, self._judged_turn = -math.inf, 1.0  # of the last frame that came from a head
         self._left_out = 0  # frames
-        self._loudest_for = 0  # frames in a row, while the purse is shut
+        self._unjudged = 0  # frames in a row
 
     def count(self, purse: Purse, version: Version, is_first_words: bool, now_s: float) -> Purse:
         """Returns the purse with that frame in it. The coordinator has judged a stream's first words."""
         plan = self._context.plans.newest
         is_alone = plan is not None and len(plan.senders) < 2  # no head can judge a lone microphone
         turn = 1.0 if is_first_words or is_alone else self._as_judged(version.slot)
+        self._unjudged = self._unjudged + 1 if turn is None else 0
         if turn is None:
             turn = self._without_a_frame(version.slot, purse.is_shut, now_s)
         return purse if turn is None else purse.after(_energy_of(version.coded), turn)
@@ -72,21 +72,12 @@ class Purser:
     def _without_a_frame(self, slot: int, is_shut: bool, now_s: float) -> float | None:
         """Returns the chance of a turn, or None if the frame is not to be counted."""
         logged_percent = self._context.logs.active_percent_at(self._plan_id, slot)
-        if is_shut:
-            return self._once_surely_loudest(slot, now_s) if logged_percent is None else logged_percent / 100
+        if logged_percent is not None:
+            return logged_percent / 100 if is_shut else None
+        if max(self._unjudged * SLOT_S, self._context.budget.congested_for_s(now_s)) >= _SHORT_SPELL_S:
+            return SURE if is_shut else None
         is_resting = self._judged_turn < _RESTING
-        return self._by_loudness(slot) if is_resting and logged_percent is None else None
-
-    def _once_surely_loudest(self, slot: int, now_s: float) -> float | None:
-        """Returns the chance of a turn, or None until that has been high for some frames of a long spell."""
-        if max(self._left_out * SLOT_S, self._context.budget.congested_for_s(now_s)) < _SHORT_SPELL_S:
-            return None
-        turn = self._by_loudness(slot)
-        self._loudest_for = self._loudest_for + 1 if turn is not None and turn >= SURE else 0
-        if self._loudest_for < _OPENING_SLOTS:
-            return None
-        self._judged_turn = 0.0  # no head has said that this is their turn, so loudness goes on counting
-        return turn
+        return self._by_loudness(slot) if is_resting and not is_shut else None
 
     def _by_loudness(self, slot: int) -> float | None:
         """Returns a softmax of the references' energies, or None if no other has been heard beside its own."""
