@@ -133,6 +133,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |
 | [what-an-erasure-names.md](what-an-erasure-names.md) | One function gives an erasure and its preview, and the room track goes with the order. |
 | [breaking-the-erasures.md](breaking-the-erasures.md) | An attempt to make an erasure take more than its preview, and `verify` fail a sound venue. |
+| [breaking-twins-and-stops.md](breaking-twins-and-stops.md) | A try at the verdict of a twin, the stop of a host, and `separate`. |
 | [erasing-remarks.md](erasing-remarks.md) | An erasure doubts only the nameless remarks that its voice and place do not clear. |
 | [speech-once.md](speech-once.md) | Speech that no head gave to a talker is exported once. |
 | [one-leader.md](one-leader.md) | Only the side of a split with most of the nodes goes on. |
