@@ -64,3 +64,8 @@ What is left: some tests allow the product 0.1 s or 0.8 s, as its documents do, 
 ## Two whole runs with workers kept apart
 The first, at 866ca0e9, took 21 minutes and had eight failures. In the second, at b72e4db2, a rewritten table in the documents failed five quick tests, which nobody had run for a change of Markdown. Neither had a failure in the whole rooms.
 The tests on virtual time ended after 20 minutes in both, so the aim of 18 is missed. The story with real servers, seed 6 and two proxies took 12 minutes in the first, and about twice that in the second, on a busier host. It asks its servers over 100,000 times, one question at a time.
+
+## Cores of its own for each room
+
+The stories, the linters and an install had run beside the whole rooms, on the same cores. The stories now have an eighth of the cores, and each whole room four of the rest, by `--own-cores`. `make test` and the install go first.
+In the first such run, other work kept the machine's load near 90, and no test on the real clock failed. That is one run. No cause was found for the failures that [chance-failures.md](chance-failures.md) leaves unexplained.

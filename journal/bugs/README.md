@@ -5,12 +5,13 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 92
+## Open: 93
 
 | Id | What happened |
 |---|---|
 | [AX1](AX1-crossing-orders-are-both-confirmed.md) | Two orders that cross at two proxies are both confirmed |
 | [AX9](AX9-a-wrong-key-is-never-named.md) | A standby with another key is refused, and nothing says why |
+| [BA2](BA2-a-given-up-stop-reaches-the-next-meeting.md) | A stop of `current` that was given up can still reach the next meeting |
 | [CN6](CN6-gstreamer-swaps-channels.md) | The manual's GStreamer receiver swaps channels |
 | [CN7](CN7-gstreamer-exits-at-a-restart.md) | The manual's GStreamer receiver exits when `micmesh rtp` restarts |
 | [CN10](CN10-subtitles-break-at-no-break-spaces.md) | Subtitles break where they may not |
@@ -23,7 +24,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
 | [HS5](HS5-a-meeting-opened-in-an-outage.md) | A meeting that follows a close within one outage of the phones can lack its first 13 s |
 | [JD1](JD1-a-long-jams-sound-stays-on-the-nodes.md) | After a long jam, its sound stays on the nodes' disks for longer than it did |
-| [KD3](KD3-a-stall-makes-a-node-write.md) | A stall of the machine can make a node write its sound |
 | [KD4](KD4-a-starved-room-is-slow-to-find-the-next-talker.md) | A starved room can lack the next meeting's talker for over 10 s |
 | [KN14](KN14-what-an-erasure-cannot-do.md) | Limits of erasing and muting that were listed as faults |
 | [KN16](KN16-a-room-stays-ahead.md) | A room whose clock got ahead stays ahead |
@@ -54,6 +54,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [LT5](LT5-history-readers-delay-the-live-sound.md) | Readers of history make another client's live frames late |
 | [LT6](LT6-no-resume-after-380-streams.md) | A client that names all its streams cannot resume after about 380 |
 | [LT7](LT7-a-long-outage-loses-a-talker.md) | After a gateway's outage of 39 minutes, sound expires while other sound is fetched |
+| [ND10](ND10-microphones-that-are-collected-before-the-close.md) | Microphones that are collected before the close hold up that meeting, and the next |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
 | [OT2](OT2-an-order-that-missed-its-seal.md) | A meeting whose opening missed its seal never expires, and its deletion waits |
@@ -102,7 +103,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 | [YP5](YP5-named-inputs-after-an-upgrade.md) | After an upgrade, a named input can still get a revoked node |
 
-## Partly fixed: 62
+## Partly fixed: 64
 
 | Id | What happened |
 |---|---|
@@ -111,6 +112,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [C1, A5, K7](C1-A5-K7-late-frames-at-a-takeover.md) | Readers dropped frames that came late at a takeover |
 | [C7, A6](C7-A6-frames-wait-for-the-lease.md) | Frames are withheld though the gateway has them |
 | [C8, A9](C8-A9-a-resting-head-keeps-its-streams.md) | A head rested for up to 72 s, and kept its streams meanwhile |
+| [CN3](CN3-a-recorder-made-time-up.md) | One recorder's repeated buffer made all the others seem to pause |
 | [D8](D8-two-crystals-confirm-room-time.md) | Stolen nodes could move the room's calendar, and stop the room for good |
 | [DB1](DB1-a-stream-became-another-persons.md) | A stream became another person's |
 | [DB2](DB2-a-jam-filled-resting-streams.md) | A jam filled resting streams with whoever spoke |
@@ -144,6 +146,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
 | [O312](O312-a-talker-found-again-after-a-jam.md) | A talker who is found anew after a jam may have the jam's speech twice |
 | [P61](P61-neighbours-behind-a-roving-microphone.md) | Neighbours who pass a roving microphone get each other's streams |
+| [PU2](PU2-a-spent-talker-has-no-stream-in-a-jam.md) | A talker whose stream a jam has spent gets none until it is over |
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
 | [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
@@ -169,10 +172,11 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
 | [YS4](YS4-a-wrong-date-shifts-a-backlog.md) | A wrong date after a restart shifts phones' backlog, and the export says `whole` |
 
-## Closed, not reproduced: 10
+## Closed, not reproduced: 11
 
 | Id | What happened |
 |---|---|
+| [KD3](KD3-a-stall-makes-a-node-write.md) | A stall of the machine can make a node write its sound |
 | [KN13](KN13-expired-sound-with-no-term.md) | Keepers were said to keep expired sound of a stream whose id has no term |
 | [KN17](KN17-no-copy-was-left.md) | Sound is gone if the archive is away and nearly every disk is lost |
 | [KN36](KN36-jumps-behind-noise-gates.md) | Streams seemed to jump with a gate on every microphone |
@@ -184,7 +188,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 921
+## Fixed: 930
 
 | Id | What happened |
 |---|---|
@@ -235,6 +239,11 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [B17](B17-note-the-day-again.md) | A server that had lost its note of a day passed the scrub |
 | [B18, H3](B18-H3-a-number-was-given-again.md) | A talker's number went to another person |
 | [B19, K4](B19-K4-pages-of-a-silent-server.md) | A meeting that only a silent server had was read as silence |
+| [BA1](BA1-a-given-up-close-ended-the-next-meeting.md) | A close that was given up ended the next meeting |
+| [BE1](BE1-a-repeated-keep-was-confirmed.md) | A Keep that an Erase had crossed was confirmed by the next proxy |
+| [BT1](BT1-a-deaf-leader-heard-itself.md) | A deaf leader heard itself, and so kept its place for 5 s |
+| [BT2](BT2-looped-music-was-taken-for-a-repeated-buffer.md) | `micmesh separate` took looped music, or a buzz, for a repeated buffer |
+| [BT3](BT3-one-late-input-doubled-a-recorders-microphones.md) | One spoilt file of a series made seven microphones of four |
 | [C2, A4](C2-A4-streams-that-a-client-never-named.md) | A resumed client was never sent whole saved streams |
 | [C3](C3-announcements-were-cut-short.md) | A full announcement forgot speech, or muted a talker |
 | [C4](C4-frames-before-their-link.md) | A successor's frames came before its link |
@@ -266,7 +275,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [CL10](CL10-four-leads-on-words.md) | Four smaller faults of names, searches and repeats |
 | [CN1](CN1-first-words-at-one-phone.md) | The first words of a meeting by phones were in no talker's file |
 | [CN2](CN2-a-files-channels-were-taken-to-be-in-step.md) | `micmesh separate` took a file's channels to be in step |
-| [CN3](CN3-a-recorder-made-time-up.md) | One recorder's repeated buffer made all the others seem to pause |
 | [CN4](CN4-one-array-gave-no-warning.md) | One array of microphones gave two files for each person, and no warning |
 | [CN5](CN5-the-default-feed-had-no-remarks.md) | The default feed of `micmesh rtp` never played a nameless remark |
 | [CN8](CN8-the-last-phrase-got-no-final-caption.md) | A meeting's last phrase got no final caption |
@@ -614,6 +622,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [ND5](ND5-a-stop-that-does-not-wait.md) | A host takes no answer for "saved", and stops |
 | [ND6](ND6-a-wired-desk-stood-for-the-room.md) | A wired desk stood for the room while every microphone was cut off |
 | [ND7](ND7-a-lone-node-had-seen-everything.md) | A node that was alone said that it had seen no speech |
+| [ND8](ND8-a-later-meeting-ended-the-wait.md) | Saving a later meeting gave up an earlier one's speech |
+| [ND9](ND9-a-successor-did-not-wait-in-the-next-meeting.md) | A restarted gateway did not wait for the microphones in the next meeting |
 | [NS1](NS1-a-full-disk-undid-a-stop.md) | On a full disk, a restart of the host undid a mute or a close |
 | [NS3](NS3-a-close-after-a-boot-put-earlier-sound-in-doubt.md) | A close just after a boot put earlier sound in doubt |
 | [NS5](NS5-a-host-that-is-stopped-just-after-a-close.md) | A host that is stopped just after a close leaves a gap in that meeting |
@@ -758,6 +768,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [PR1](PR1-a-stall-moved-an-erasure-back.md) | A gateway that stalled moved an erasure back, and the talker's last words were served |
 | [PR3](PR3-a-new-twin-took-saved-as-had.md) | A new twin passed over `saved` events of a client that resumed with `from=` alone |
 | [PR6](PR6-a-new-twin-passed-over-plans.md) | A new twin passed over the plans of a client that resumed with no `epoch=` |
+| [PU1](PU1-an-erasure-left-a-spent-talkers-words.md) | An erasure left what a spent talker had said in a jam |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |
 | [Q3](Q3-a-backup-switched-the-microphones-on.md) | A backup switched the microphones on after a confirmed close |
@@ -810,6 +821,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [QL6](QL6-a-recogniser-without-tls.md) | A proxy sent sound to a recogniser on another machine without TLS |
 | [QL7](QL7-a-wrong-line-stopped-a-rooms-saving.md) | A wrong line of the rooms' file stopped a room's saving |
 | [QL8](QL8-a-device-was-added-twice.md) | A repeated request added a device twice |
+| [QL9](QL9-rooms-that-were-off-cost-a-token-sound.md) | Rooms that were switched off cost a token the other rooms' sound |
 | [QO2](QO2-a-restored-take-that-nobody-knew.md) | A restored meeting was not listed, and nothing deleted it |
 | [QO3](QO3-retain-before-the-store-was-read.md) | `archive retain` destroyed saved sound without `--yes` |
 | [QO4](QO4-a-new-room-vouched-for-revoked-tokens.md) | After a restore, a new room vouched for revoked tokens |
@@ -817,6 +829,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [QO6](QO6-children-forgot-the-old-certificate.md) | The proxy's children did not keep the old certificate |
 | [QO7](QO7-a-restored-store-was-not-refilled.md) | A restored store did not get the sound that NATS still had |
 | [QO8](QO8-a-spreading-that-was-cut-short.md) | `host --hosts`, killed as it removed its spare copies, did not start again |
+| [QO9](QO9-a-child-could-not-use-the-kept-pair.md) | The proxy's children could not use some certificates that it had kept |
 | [R1](R1-a-stale-stop-hid-later-speech.md) | A stop that came after its end hid what had been said since |
 | [R2](R2-the-other-gateway-replayed-an-erased-pause.md) | A gateway replayed a pause that had been erased while it was cut off |
 | [R10](R10-a-short-mute-was-kept.md) | A mute that ended before its gateway was found silent was kept |
