@@ -71,3 +71,16 @@ In the calm rooms the gain changed by +0.1 ± 0.4 dB. Without keynote 840060 the
 Not tried: real processes, words, receptions and workshops, `separate`'s gain, and a room of real builds of both protocols.
 
 After these figures, the count was limited to a jam's first 10 s: see [PU2](bugs/PU2-a-spent-talker-has-no-stream-in-a-jam.md). The jams above last 8 s, but their queues may outlast that, and they were not played again.
+
+## Against 0.5.0
+
+`benchmarks/misses.py` at ec6774fb and at 8c61db06, with the readers for reported figures, from seeds 871000 and 871100. Nothing was tuned on these rooms. Three of 28 calm rooms had not ended when time ran out.
+The two commits draw the radio's losses differently, and differ in much besides the purse. Each cell has ec6774fb first.
+
+| Rooms | Misses | The worst room's | Gain: median | Gain: mean | Ghosts | Unlinked | Wrong links | Remarks missing | Degraded, median | Late, mean |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 25 calm, 65,000 checked frames | 254, 115 | 142, 34 | 8.6, 8.0 | 8.1, 7.8 | 36, 29 | 18, 21 | 6, 6 | 16, 21 | 1.9%, 1.9% | 0.04%, 0.08% |
+| 4 with two jams | 385, 85 | 233, 83 | -1.9, -1.4 | -2.1, -0.6 | 13, 4 | 12, 10 | 1, 0 | 3, 3 | 22%, 20% | 18%, 13% |
+
+In the calm rooms, misses went from 1 frame in 256 to 1 in 566, where 1 in 1,200 is needed. **The median gain fell by 0.6 dB, where 0.3 is allowed.** In pairs the change was -0.3 ± 0.3 dB, and one room lost 4.8 dB.
+Room 871006 went from 3 misses to 34. None of this was traced.
