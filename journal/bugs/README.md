@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 93
+## Open: 92
 
 | Id | What happened |
 |---|---|
@@ -94,7 +94,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [US5](US5-a-close-is-called-an-erasure.md) | A slow close is called an erasure |
 | [VE3](VE3-late-takeovers-link-the-wrong-talkers.md) | In a venue with late rooms and takeovers, links name the wrong talker |
 | [VE4](VE4-a-venues-first-seconds-are-late.md) | When all rooms open at once, their first seconds are late |
-| [VE7](VE7-the-table-of-time-hides-takeovers.md) | `benchmarks.time_spent` hides a takeover's late frames |
 | [VO1](VO1-a-like-voice-is-taken-for-a-leak.md) | A newcomer who sounds like somebody who is speaking is taken for a leak |
 | [WD4](WD4-an-erasure-waits-for-ever-for-a-dead-server.md) | An erasure never ends while one server is dead and another has restarted |
 | [WD8](WD8-plain-pcm-has-no-gate.md) | Plain PCM has other voices between its talker's turns |
@@ -188,7 +187,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 930
+## Fixed: 931
 
 | Id | What happened |
 |---|---|
@@ -1025,6 +1024,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [V51](V51-limits-with-no-alarm.md) | A room could pass its limits with no alarm |
 | [VC1](VC1-a-wrong-stored-rate-was-kept-too-long.md) | A stored rate of another crystal was kept too long |
 | [VC2](VC2-a-paused-talker-got-a-blind-spell.md) | A paused talker's next stream had another person's speech from a blind spell |
+| [VE7](VE7-the-table-of-time-hides-takeovers.md) | `benchmarks.time_spent` hides a takeover's late frames |
 | [VN1](VN1-a-new-coordinator-heard-every-track.md) | A new coordinator opened streams for talkers who were silent |
 | [VN2](VN2-a-faint-chance-used-up-a-doubt.md) | A faint chance of speech used up the time in which a doubt passes the gate |
 | [W50](W50-first-words-matched-anybody.md) | A stream born of one word was given to the next stranger |

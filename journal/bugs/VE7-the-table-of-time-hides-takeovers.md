@@ -1,6 +1,6 @@
 # VE7: `benchmarks.time_spent` hides a takeover's late frames
 
-State: open
+State: fixed
 
 Found by: a run of the whole venue
 
@@ -8,6 +8,7 @@ Found by: a run of the whole venue
 
 **Cause.** `frames` leaves out every stream's first 40 frames, a successor's too.
 
-**Left to try.** Leave out only a new talker's backfill, and count each room at its nodes' machine.
+**Fix.** It leaves out only what the checker calls backfill, of which a successor has none. A room is counted where its nodes are, and a leader apart from its twin.
+It also prints lateness by the five seconds. Its late shares now include a stream's first live frames, so they are a little higher than in older tables.
 
-**Test.** `tests/test_open_bugs_of_commands.py::test_the_table_of_a_runs_frames_counts_a_takeovers_late_ones` is an expected failure.
+**Test.** `tests/lab/test_time_spent.py`.
