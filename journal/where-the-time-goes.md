@@ -169,3 +169,9 @@ The last frames, up to 9 s after the end, were fetched from the past: they were 
 - **Bursts.** Between faults under 1% of frames are late. Thirty kills or reboots at once stall the whole machine for 1 to 3 s, and the rooms then go back to 8 senders. That is why a fifth of the machine is idle. What stalls was not traced.
 - **The start.** Spares then cost 0.3 to 0.4 cores a room, and 0.15 later. That work has no hot spot.
 - **Work that no step sheds.** Spares, gateway, keepers, coordinator, radio and the shared programs are 0.54 of the 0.78 cores. A Zen 3 whose host took 17% could not carry even the small step, and still collapsed.
+
+## With a standby in every room
+The manual sets a venue up with twins and two proxies, and that is 45 cores of work. One machine cannot show it, nor a host that really steals time. So, on ten machines for the rooms and two for the rest:
+
+7. At 8fe20517, before any work on stalls, where does the time of `venue-1800` with twins go? How long are a real host's stalls?
+8. After that work, do rooms on hosts that take under 15% gain 9 dB with 1% late, and with no needless takeover?
