@@ -63,6 +63,8 @@ def draw_scenario(name: str, seed: int, seconds: float | None, given: list[str])
     text = draw.scenario(name, seed, real=True) if name in draw.KINDS else (_SCENARIOS / f"{base}.toml").read_text()
     table = tomllib.loads(text) | {"seed": seed} | ({"duration_s": seconds} if seconds else {})
     table["room"][0] |= keys | {"copies": 1} | ({"drift_ppm": 0, "wander_ppm": 0} if "clocks" in given else {})
+    for key in table["room"][0].keys() & {"walks", "changes"}:
+        table["room"][0][key] = [each for each in table["room"][0][key] if each["at_s"] < table["duration_s"]]
     if "radio" in given:
         table["radio"] = {"kbps": 40_000, "loss": 0, "delay_ms": 1, "jitter_ms": 0.2}
     return scenarios.parse(table)

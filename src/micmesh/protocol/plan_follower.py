@@ -44,6 +44,11 @@ class PlanFollower:
         return SILENCE_S + self.starvation.slack_s
 
     @property
+    def has_spare_air(self) -> bool:
+        """Whether there is air for what only hedges against loss or lateness, such as a frame's second copy."""
+        return not self.congestion_level
+
+    @property
     def remembered(self) -> Sequence[Plan]:
         """Oldest first."""
         return self._plans
