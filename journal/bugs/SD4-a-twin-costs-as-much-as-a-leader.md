@@ -1,13 +1,13 @@
 # SD4: A twin that only mirrors costs 85% of a leader
 
-State: open
+State: fixed
 
 Found by: a tester of speed, on real processes
 
 **How it showed.** A twin took 0.148 cores beside a leader's 0.174. Thirty twins kept a machine of eight cores 87% busy before any led.
 
-**Cause.** In `Gateway._choose_what_wakes_it` a twin is never steady, so each frame and ack wakes it for a whole step.
+**Cause.** A twin was never steady, so each frame and ack woke it for a whole step. It also heard all that a leader does.
 
-**Left to try.** Do not let the radio wake a twin. In a prototype 155 steps a second became 29, and its cost 48% of a leader's. Letting no beat wake it either saved 6% more, and made takeovers later.
+**Fix.** The radio does not wake a twin. While its leader is well it hears only the references' signals (`gateway/tuner.py`), and does its chores ten times a second.
 
-**Test.** `tests/gateway/test_open_bugs_of_twins.py::test_a_twin_steps_half_as_often_as_its_leader` is an expected failure. It passed with the prototype.
+**Test.** `tests/gateway/test_twin_cost.py`.

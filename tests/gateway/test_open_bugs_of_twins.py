@@ -1,7 +1,6 @@
 """Open bugs of takeovers, on virtual time. Each has a page in journal/bugs."""
 
 import asyncio
-from collections import Counter
 from contextlib import nullcontext
 from statistics import median
 from unittest.mock import PropertyMock, patch
@@ -9,7 +8,6 @@ from unittest.mock import PropertyMock, patch
 import pytest
 
 from micmesh.events import Frame, Groups, Saved
-from micmesh.gateway.core import Gateway
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.starvation import Starvation
 from tests.gateway.served_room import Reader, ServedRoom
@@ -189,16 +187,6 @@ def test_a_new_twins_first_saved_of_a_frame_names_no_node_that_has_been_wiped() 
         demand(not stale, len(stale))
 
     asyncio.run(story())
-
-
-@pytest.mark.xfail(strict=True, raises=BugError, reason="SD4: each frame and ack wakes a twin for a whole step")
-def test_a_twin_steps_half_as_often_as_its_leader() -> None:
-    with paired_room(loss=0) as (room, _):
-        room.run(1)
-        with patch.object(Gateway, "step", autospec=True, side_effect=Gateway.step) as step:
-            room.run(2)
-        steps = Counter(call.args[0].leads for call in step.call_args_list)
-        demand(steps[False] <= steps[True] / 2, steps)
 
 
 @pytest.mark.xfail(strict=True, raises=BugError, reason="SD2: a starved gateway first looks at a fixed age")

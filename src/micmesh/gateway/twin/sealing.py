@@ -54,7 +54,7 @@ class Session:
     def seal_beat(self, at: float) -> bytes:
         return _beat_record(at, self._sending_key)
 
-    def open(self, data: bytes) -> Iterator[Word]:
+    def open(self, data: bytes | memoryview) -> Iterator[Word]:
         """Yields the words that those bytes complete. Raises BrokenWireError."""
         held = self._held
         held += data

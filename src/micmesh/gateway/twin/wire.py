@@ -48,6 +48,7 @@ class Wire:
         self._socket: socket.socket | None = None
         self._session: Session | None = None
         self._sender: Sender | None = None
+        self._buffer = memoryview(bytearray(_READ_BYTES))  # a new one for each read would cost more than a beat does
         self._unsent_bytes = 0
         self._beats_sealed_at_s = -math.inf  # on the monotonic clock, while it beats
         self._dialler = b""  # the id of the side that made the present connection
@@ -103,8 +104,8 @@ class Wire:
         """Gives the listener every word that has come."""
         while self._socket and self._session and self._listener:
             try:
-                data = self._socket.recv(_READ_BYTES)
-                for word in self._session.open(data):
+                count = self._socket.recv_into(self._buffer)
+                for word in self._session.open(self._buffer[:count]):
                     self._listener.heard(word)
             except BlockingIOError:
                 break
@@ -112,8 +113,10 @@ class Wire:
                 self._drop(by_the_other=isinstance(error, ConnectionError))
                 break
             self._heard_at_s = time.monotonic()
-            if not data:
+            if not count:
                 self._drop(by_the_other=True)
+            elif count < _READ_BYTES:
+                break
         if self._unsent_bytes > _MOST_UNSENT_BYTES:
             self._drop(by_the_other=False)
 
