@@ -66,18 +66,66 @@ def test_a_successor_waits_for_them_in_a_meeting_that_opens_while_they_are_still
         assert not Moments([(opened_s + 1, closed_s - 1)]) - spans_of(room.served())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ND10: a node that is off looks like one that is cut off")
+_NO_EVIDENCE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="ND10: with no speech to go by, a node with no power looks cut off"
+)
+
+
+def switch_off(room: TrackedRoom, nodes: range, *, says_farewell: bool, **keys: float) -> None:
+    for node in nodes if says_farewell else ():
+        for datagram in room.node(node).say_farewell():
+            room.world._perform(node, datagram)
+    room.run(0.1)
+    for node in nodes:
+        room.strike(do="kill", target=node, **keys)
+
+
+@pytest.mark.parametrize("says_farewell", [True, pytest.param(False, marks=_NO_EVIDENCE)], ids=["stopped", "no power"])
 @pytest.mark.parametrize("meeting", ["that meeting", "the next"])
-def test_microphones_that_are_collected_before_the_close_hold_nothing_up(meeting: str) -> None:
+def test_microphones_that_are_collected_before_the_close_hold_nothing_up(meeting: str, says_farewell: bool) -> None:
     with TrackedRoom(nodes=6) as room:
         room.run(5)
-        for node in range(2, 6):
-            room.strike(do="kill", target=node)
+        switch_off(room, range(2, 6), says_farewell=says_farewell)
         room.run(8)
         room.staff.close()
         span = 3.0, room.world.now_s
         if meeting == "the next":
             room.run(10)
             span = hold_a_meeting(room)
-        room.run(60)
+        room.run(10 if says_farewell else 60)
         assert not is_unsaved(room, *span)
+        assert not Moments([(span[0] + 1, span[1] - 1)]) - spans_of(room.served())
+
+
+def test_a_farewell_does_not_end_the_wait_for_earlier_sound_that_only_those_nodes_have() -> None:
+    with TrackedRoom(nodes=6) as room:
+        room.run(5)
+        for node in range(2, 6):
+            room.strike(do="partition", target=node, for_s=20)
+        room.run(20.2)
+        switch_off(room, range(2, 6), says_farewell=True)
+        room.run(8)
+        room.staff.close()
+        room.run(60)
+        assert is_unsaved(room, 20, 22) and not is_unsaved(room, 31, 35)
+
+
+def test_a_node_that_is_back_after_its_farewell_is_awaited_again() -> None:
+    with TrackedRoom(nodes=6) as room:
+        room.run(5)
+        switch_off(room, range(2, 6), says_farewell=True, for_s=8)
+        room.run(20)
+        for node in range(2, 6):
+            room.strike(do="partition", target=node, for_s=60)
+        room.run(8)
+        room.staff.close()
+        room.run(30)
+        assert is_unsaved(room, 32, 35)
+
+
+def test_a_talkers_stream_does_not_wait_for_microphones_that_have_all_said_farewell() -> None:
+    with TrackedRoom(nodes=6, nodes_without_microphone=3, talkers=1) as room:
+        room.run(8)
+        switch_off(room, range(3, 6), says_farewell=True)
+        room.run(6)
+        room.close_and_save(within_s=15)

@@ -15,6 +15,7 @@ from micmesh.node.node import Node
 _STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
 _SYNCED_WITHIN_S = 3.0
 _AGAIN_AFTER_S = 1.0
+_FAREWELLS, _FAREWELLS_APART_S = 3, 0.04  # which is longer than a spell of loss
 _log = logging.getLogger(__name__)
 
 
@@ -50,6 +51,13 @@ def write_before_leaving(node: Node, driver: Driver, devices: Devices, signals: 
     if unwritten_s:
         _log.error("sound is lost, unless other nodes have it", extra={"unwritten_s": round(unwritten_s, 1)})
     return not unwritten_s
+
+
+def say_farewell(node: Node, driver: Driver) -> None:
+    """Nothing answers it. If all are lost, the gateway takes the node for one whose power was cut."""
+    for _ in range(_FAREWELLS):
+        driver.write_ahead(node.say_farewell())
+        time.sleep(_FAREWELLS_APART_S)
 
 
 def _write(node: Node, driver: Driver, devices: Devices) -> float:

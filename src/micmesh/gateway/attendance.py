@@ -5,9 +5,11 @@ so all that must be stored is which microphones the meeting has had. See journal
 """
 
 import math
+from itertools import pairwise
 from typing import NamedTuple
 
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.gateway.earshot import Earshot
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.orders.facts import Note
@@ -21,6 +23,9 @@ PATIENCE_S = SPOOL_S - 3 * 60.0  # then a moment is taken from the nodes that ar
 _RECORDS_FOR_S = 40 * 60.0  # a node that hears no gateway
 _STARTING_S = 3.0  # after an order to listen, by when a microphone has sent some sound
 _SKETCHED_WITHIN_S = 1.0
+_OUTAGE_S = 45.0  # for so long even microphones that others can stand in for are awaited, since they sound better
+_RESTART_S = 5.0  # and for so long one that has said farewell
+_LAST_MOMENTS_S = 3.0  # before a farewell: the room track had yet to fetch those, and takes them from the others
 _NOTE = "microphones"
 
 
@@ -34,12 +39,15 @@ class Attendance:
     """The leader's reconciler has it follow the room."""
 
     def __init__(self, time: Timekeeper, received: ReceiveBuffer, listening: ListeningAnnouncer) -> None:
+        self.earshot = Earshot()  # the room track teaches it
+        self.excused: set[int] = set()  # silent nodes that have said farewell, or for which others stand in
         self._time = time
         self._received = received
         self._listening = listening
         self._spans: list[_Listened] = []  # that may still wait for a microphone
         self._unordered: set[int] = set()  # the microphones of a room that listens from its boot, with no meeting
         self._dead: set[int] = set()  # they hear nothing of what the others hear
+        self._last_slots: dict[int, float] = {}  # by each node that has said farewell: nothing later waits for it
         self._oldest_slot = 0  # that may still wait
         self._began_at_s = math.inf
 
@@ -58,6 +66,10 @@ class Attendance:
     def silent_at(self, slot: float, now_s: float) -> frozenset[int]:
         return self.microphones_at(slot) - self._in_reach(now_s)
 
+    def left_by(self, slot: float) -> set[int]:
+        """Returns the nodes whose sound, by their own word, ends about then or earlier."""
+        return {node for node, last_slot in self._last_slots.items() if last_slot <= slot}
+
     def follow(self, ledger: Ledger, now_slot: int, now_s: float) -> None:
         listening = self._listening
         self._began_at_s = min(self._began_at_s, now_s)
@@ -66,18 +78,42 @@ class Attendance:
             self._take_the_roll(ledger, now_s)
         if not self.awaited(now_s):  # or else the coordinator has too few to compare a microphone with
             self._dead = set(self._received.dead)
-        expected = self._expected(now_s)
+        expected, self._last_slots = self._expected(now_s), self._slots_of_the_farewells(now_s)
         listened: list[tuple[float, float]] = [(span.start, span.stop) for span in listening.earlier_spans]
         if listening.has_listened:
             listened.append((listening.first_slot, listening.stop_slot))
-        self._spans = []
+        self._spans, self.excused = [], set(self._last_slots)
         unsaved = Moments([(self._oldest_slot, math.inf)]) - listening.saved_slots
         for first, stop in listened:
             if unsaved.overlap(first, stop):
                 microphones = self._recorded_in(ledger, listening.label_at(int(first))) & expected
                 started_at_s = self._time.local_s(first * SLOT_S)
                 microphones -= {node for node in microphones if self._left_before(node, started_at_s)}
-                self._spans.append(_Listened(max(first, self._oldest_slot), stop, frozenset(microphones)))
+                covered = self._covered(microphones, now_s)
+                self.excused |= covered
+                whole = _Listened(max(first, self._oldest_slot), stop, frozenset(microphones - covered))
+                self._spans += self._cut_at_the_farewells(whole)
+
+    def _slots_of_the_farewells(self, now_s: float) -> dict[int, float]:
+        return {
+            node: math.floor(self._time.room_s(at_s - _LAST_MOMENTS_S) / SLOT_S)
+            for node, at_s in self._received.departures().items()
+            if now_s > at_s + _RESTART_S
+        }
+
+    def _cut_at_the_farewells(self, span: _Listened) -> list[_Listened]:
+        """Returns the span in parts, each with the microphones that had not yet left."""
+        cuts = sorted({slot for slot in self._last_slots.values() if span.first_slot < slot < span.stop_slot})
+        parts = pairwise([span.first_slot, *cuts, span.stop_slot])
+        return [_Listened(first, stop, span.microphones - self.left_by(first)) for first, stop in parts]
+
+    def _covered(self, microphones: set[int], now_s: float) -> set[int]:
+        """Returns those that have long been silent, and whose speech the others in reach hear well."""
+        absent = {node for node in microphones if now_s > self._silent_since_s(node) + _OUTAGE_S}
+        return self.earshot.covered(absent, microphones & self._in_reach(now_s)) if absent else set()
+
+    def _silent_since_s(self, node: int) -> float:
+        return max(self._received.heard_at_s.get(node, -math.inf), self._began_at_s)
 
     def _in_reach(self, now_s: float) -> set[int]:
         return {node for node in self._received.heard_at_s if self._received.reaches(node, now_s)}
@@ -85,7 +121,7 @@ class Attendance:
     def _take_the_roll(self, ledger: Ledger, now_s: float) -> None:
         """Adds to the open meeting's microphones. One that fell silent as the room began to listen may have obeyed."""
         received, listening = self._received, self._listening
-        microphones = set(received.recording)
+        microphones = received.recording - received.departures().keys()
         for span in self._spans:  # one that only a predecessor has heard may have missed that span's stop
             microphones |= {node for node in span.microphones if received.heard_at_s.get(node, -math.inf) == -math.inf}
         for node in received.fitness.handicaps.keys() - received.fitness.without_microphone:
@@ -109,10 +145,10 @@ class Attendance:
 
     def _expected(self, now_s: float) -> set[int]:
         """Returns the members that are not marked as off, nor dead, nor silent for too long to be of use."""
-        heard_at_s, listening = self._received.heard_at_s, self._listening
+        listening = self._listening
         members = {member.node for member in listening.members if member not in listening.off} - self._dead
         given_up_at_s = now_s - _RECORDS_FOR_S - PATIENCE_S
-        return {node for node in members if max(heard_at_s.get(node, -math.inf), self._began_at_s) > given_up_at_s}
+        return {node for node in members if self._silent_since_s(node) > given_up_at_s}
 
     def _left_before(self, node: int, started_at_s: float) -> bool:
         """Returns whether that node was last heard with its microphone off, before the room began to listen again."""

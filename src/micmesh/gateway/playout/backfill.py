@@ -32,6 +32,7 @@ class Backfill:
         self._offset = offset
         self._received = context.received
         self._listening = context.listening
+        self._attendance = context.attendance
         self._budget = context.budget
         self._nacks = NackScheduler[int](context.link)  # by slot
 
@@ -82,12 +83,12 @@ class Backfill:
         return self._nacks.attempts(slot, node) > 0
 
     def nobody_has(self, slot: int) -> bool:
-        """Every node has said so, or is marked as off. Any other silent one may only be cut off."""
+        """Every node has said so, has left, or is marked as off. Any other silent one may only be cut off."""
         unrecorded, listening = self.slots[slot].unrecorded, self._listening
         if not unrecorded:
             return False
         off = {member.node for member in listening.members if member in listening.off}
-        return unrecorded >= self._received.heard_at_s.keys() - off
+        return unrecorded >= self._received.heard_at_s.keys() - off - self._attendance.left_by(slot)
 
     def deniers(self, slot: int, now_s: float) -> frozenset[int]:
         """The nodes that say they lack the slot, if that is all who answer. Only a silent node can then have it."""

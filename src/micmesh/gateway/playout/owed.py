@@ -189,7 +189,8 @@ class OwedSound:
     def attend(self, plan: Plan, noticed: Container[int], now_s: float) -> None:
         """`noticed` are the plan ids of the groups in the plan before."""
         plans = self._context.plans
-        has_few_nodes = are_too_few(plans.following, len(self._context.received.heard_at_s))
+        expected = self._context.received.heard_at_s.keys() - self._context.attendance.excused
+        has_few_nodes = are_too_few(plans.following, len(expected))
         if (first_slot := self.missed.attend(self._playouts.now_slot, plans.blind_from, has_few_nodes)) is not None:
             self.log_reader.read(first_slot, self._playouts.now_slot)
         elif plans.blind_from is not None and any(it in noticed for it in plan.ended):
