@@ -175,3 +175,34 @@ The manual sets a venue up with twins and two proxies, and that is 45 cores of w
 
 7. At 8fe20517, before any work on stalls, where does the time of `venue-1800` with twins go? How long are a real host's stalls?
 8. After that work, do rooms on hosts that take under 15% gain 9 dB with 1% late, and with no needless takeover?
+
+### Before the work on stalls, at 8fe20517
+This answers 7. `venue-1800` ran for 170 s with a standby in each room and two proxies, on twelve virtual Zen 5 machines of 8 cores, with LibriSpeech's voices. **It is one run.**
+Ten machines had three rooms each, and a room's standby was on the next machine. Nodes, heads and an archive server were killed, and all 30 leaders were frozen at 95 s. The rig now [leaves out only backfill](bugs/VE7-the-table-of-time-hides-takeovers.md).
+
+It gained **6.3 dB**, with 3.6% late, 12.9% degraded, 385 misses of 118,744 and 38 ghosts. Every frame was saved. One takeover had no injected fault, and one second offered 4,548 kbps.
+
+| | The limit | Half | 90% | 99%, or the last |
+|---|--:|--:|--:|--:|
+| A frame from capture to the client, ms | 130 | 187 | 221 | 401 |
+| Of that, until the gateway sends it | 126 | 182 | 211 | 310 |
+| Of that, through the proxy | 4 | 5 | 11 | 82 |
+| From the client to its `saved` | about 20 | 552 | 806 | 2,397 |
+| From the start to a room's first frame, s | about 1.5 | 2.8 | 3.4 | 4.6 |
+| From the end to a room's last `saved`, s | 0.15 | 0.5 | 1.0 | 3.4 |
+
+The rooms' machines computed for 40 to 53% of their time, were in the kernel for 10 to 14%, waited for a disk for under 1%, and were idle for 23 to 42%.
+A room took 1.53 cores, against 0.2: heads 0.33, members 0.24, leader 0.23, spares 0.21, twin 0.16, keepers 0.13 and coordinator 0.11.
+
+**The last rooms were last because of a slower machine,** their own or their other gateway's.
+
+| The host took, of the room's machine; of the next | Rooms | Gain, dB | Late | Degraded |
+|---|--:|--:|--:|--:|
+| Under 3%; under 3% | 12 | 10.0 | 1.1% | 4.9% |
+| Under 8%; under 8% | 6 | 8.4 | 2.0% | 6.9% |
+| Under 8%; 20 or 26% | 6 | 5.4 | 6.9% | 10.3% |
+| 20 or 26%; under 4% | 6 | -2.2 | 10.0% | 44.4% |
+
+- **Rooms shed while their machines are idle.** On every machine with rooms, some were starved for 17 s or more. So were nearly all in their first 20 s, when the median was 200 ms.
+- **A takeover has a second wave.** In seven of the best rooms it spoiled its first half second. Then, from 1 to 3.5 s after it, most frames were degraded, and up to a third late. On two quiet machines the nodes took 30% more cores in those seconds.
+- **Real stalls are short.** Before the run, each core worked and slept in turn, for 1 ms each. Where the host took 15.6%, 7.2% of the time went in stalls of 1 to 3 ms, 2.9% in those of 3 to 10 ms, and 0.5% in longer ones, of at most 29 ms. The model's mean of 25 ms is harsher than that.
