@@ -21,5 +21,5 @@ Not tried: `micmesh listen`, archive servers of the new version beside old ones,
 
 ## Leads that were not followed
 
-- In the overloaded run, the last 0.8 s that a live client got was afterwards deleted, and four of those frames had a `saved`. By the script's waits the close came where the deletion began, so that sound was probably served after the close. Its time was not noted, and it did not recur.
+- In the overloaded run, the last 0.8 s that a live client got was afterwards deleted, and four of those frames had a `saved`. By the script's waits the close came where the deletion began, so that sound was probably served after the close. Its time was not noted, and it did not recur. It was later traced: [CS1](bugs/CS1-clients-heard-on-after-a-close.md).
 - A stream's id is marked only if its purse is shut when it is named. One that is named after a split, and whose first frame then shuts its purse, would leave a gap with no mark. An erasure would destroy that time.

@@ -168,6 +168,36 @@ def test_clients_hear_no_more_than_half_a_second_of_a_missed_mute(venue: Virtual
     venue.play(story)
 
 
+@pytest.mark.parametrize("request_s", [0.35, 0.9])
+def test_clients_hear_no_more_than_half_a_second_after_a_close_that_first_asks_a_slow_gateway(
+    venue: VirtualVenue, request_s: float
+) -> None:
+    """CS1. One that comes back at once is not served until the gateway has the close."""
+
+    async def story() -> None:
+        await begin(venue)
+        venue.request_s, asked_s, cut_s = request_s, venue.elapsed_s, list[float]()
+        with patch.object(Gateways, "cut_clients", lambda *_: cut_s.append(venue.elapsed_s)):
+            closing = asyncio.create_task(venue.switch("close"))
+            await asyncio.sleep(0.5)
+            assert cut_s and not venue.liaison.has_briefed_since(asked_s - 5)
+            assert await venue.meetings.brief(ROOM) and venue.room.listening.state.stop is not None
+            assert await closing == 200
+
+    venue.play(story)
+
+
+def test_a_prompt_close_cuts_no_client_off(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await begin(venue)
+        with patch.object(Gateways, "cut_clients") as cut_clients:
+            assert await venue.switch("close") == 200
+            await asyncio.sleep(1)
+        assert not cut_clients.called
+
+    venue.play(story)
+
+
 @pytest.mark.parametrize("request_s", [0.3, 0.7])
 def test_a_close_that_waits_for_a_slow_gateway_holds_from_when_it_was_asked(
     venue: VirtualVenue, request_s: float

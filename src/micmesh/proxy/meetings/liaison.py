@@ -197,6 +197,24 @@ class Liaison:
         finally:
             self._waiting_stops -= 1
 
+    @contextmanager
+    def shielding_the_clients(self, asked_at_s: float) -> Iterator[None]:
+        """For the whole of a request that stops the room. It cuts the clients off if the leader is slow to get that.
+
+        The stop holds from when it was asked for, though it may first wait for that same gateway.
+        """
+
+        def cut() -> None:
+            leader = self._leader
+            if self._waiting_stops or (leader and leader.told_at < self.room.hiding_at):
+                self._gateways.cut_clients(self.room.name)
+
+        cutting = asyncio.get_running_loop().call_later(asked_at_s + CUT_AFTER_S - time.monotonic(), cut)
+        try:
+            yield
+        finally:
+            cutting.cancel()
+
     async def run(self, pacer: Pacer) -> None:
         async with vital.alongside(
             self.stalls.run(), *(self._keep_telling(at, pacer) for at in range(len(self._each)))
@@ -269,6 +287,8 @@ class Liaison:
         So it is told again, unless it has had all that it needs, the archive `is_shared` that too, and nothing recent
         is to be withheld.
         """
+        while self._waiting_stops:  # the gateway may be publishing what such a stop will hide
+            await asyncio.sleep(_CONFIRM_EVERY_S)
         room, latest = self.room, self.room.latest
         is_plain = latest is None or (len(latest.facts.orders) == 1 and not room.erasing_at)
         was_told = self._leader is not None and self._leader.told_at >= room.hiding_at
@@ -277,7 +297,9 @@ class Liaison:
     def has_briefed_since(self, since_s: float) -> bool:
         """Whether the leader has had all that it must withhold, by an exchange that began after that time."""
         leader = self._leader
-        return leader is not None and leader.heard_at_s > since_s and leader.told_at >= self.room.hiding_at
+        if leader is None or self._waiting_stops:
+            return False
+        return leader.heard_at_s > since_s and leader.told_at >= self.room.hiding_at
 
     async def await_saving(self, meeting: MeetingView) -> None:
         """Gives the last sound of a meeting that has just stopped a moment to reach the archive."""
