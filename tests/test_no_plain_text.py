@@ -64,6 +64,25 @@ def test_a_server_sends_no_sound_to_a_recogniser_without_tls(line, is_an_option,
             main([*words, *allowed])
 
 
+@pytest.mark.parametrize("more", [[], ["--insecure-phones"]], ids=["plain", "with insecure phones"])
+def test_a_host_refuses_such_a_recogniser_at_once_and_advises_no_option_that_it_lacks(
+    more, tmp_path, monkeypatch, capsys
+):
+    """HR1."""
+
+    def start(*_, **__):
+        raise AssertionError("it has started")
+
+    monkeypatch.setattr("micmesh.commands.host.holding", start)
+    words = ["host", "--microphone", "none", "--interface", "lo", "--disk", str(tmp_path), *more]
+    monkeypatch.setenv("MICMESH_RECOGNISER", "http://alder:8000/v1#small")
+    assert main(words) == 2
+    assert "https://" in (said := capsys.readouterr().err) and "--no-tls" not in said
+    monkeypatch.setenv("MICMESH_RECOGNISER", "http://localhost:8000/v1#small")
+    with pytest.raises(AssertionError, match="it has started"):
+        main(words)
+
+
 def test_a_gateway_needs_all_three_servers_of_an_archive_on_other_machines(capsys):
     assert main(["gateway", "aspen", "--archive", "tls://alder:4222", "--interface", "none"]) == 2
     assert "all three" in capsys.readouterr().err

@@ -86,14 +86,28 @@ def require_tls(arguments: argparse.Namespace, host: str, peers: Iterable[str] =
     if not (is_loopback(host) or arguments.tls_cert):
         raise InputError(f"listening on {host!r} needs TLS; give --tls-cert (see docs/manual/venue.md), {_WAY_OUT}")
     for url in peers:
-        if (safe := _WITH_TLS.get(url.partition("://")[0])) and _is_elsewhere(url):
-            raise InputError(f"{url} is another machine, and needs TLS; write it with {safe}://, {_WAY_OUT}")
+        _require_tls_to(url, _WAY_OUT)
 
 
 def require_tls_to_the_recogniser(arguments: argparse.Namespace) -> None:
     """Of a server, whose recogniser may be another server. That gets sound, and a key."""
-    name = arguments.recogniser or os.environ.get("MICMESH_RECOGNISER", "")
-    require_tls(arguments, "localhost", [name.partition("#")[0]] if "://" in name else [])
+    require_tls(arguments, "localhost", [_recogniser_url(arguments.recogniser)])
+
+
+def require_tls_to_a_hosts_recogniser() -> None:
+    """`micmesh host` has no option for that, and its proxy would advise one."""
+    _require_tls_to(_recogniser_url(None), "or reach it through a tunnel on localhost")
+
+
+def _recogniser_url(given: str | None) -> str:
+    """Returns an empty string if the recogniser is no server."""
+    name = given or os.environ.get("MICMESH_RECOGNISER", "")
+    return name.partition("#")[0] if "://" in name else ""
+
+
+def _require_tls_to(url: str, way_out: str) -> None:
+    if (safe := _WITH_TLS.get(url.partition("://")[0])) and _is_elsewhere(url):
+        raise InputError(f"{url} is another machine, and needs TLS; write it with {safe}://, {way_out}")
 
 
 def add_tls_arguments(parser: argparse.ArgumentParser) -> None:
