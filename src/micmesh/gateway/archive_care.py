@@ -19,7 +19,7 @@ from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.web.alarms import Alarm, Alarms
 
 _BEHIND_SEGMENTS = 64
-_ROT_SHOWN_S = 600.0
+_ROT_SHOWN_S, _LOSS_SHOWN_S = 600.0, 3600.0
 _EXPIRE_EVERY_S = 15.0
 _KEEP_EVERY_S = 0.5
 _ASK_MOVERS_EVERY_S = 5.0
@@ -135,5 +135,5 @@ def _troubles(archive: RoomArchive, scrubber: Scrubber) -> Iterator[tuple[Alarm,
             yield Alarm.ARCHIVE_SERVER_BEHIND, f"archive server {archive.replicas[server].name} is being refilled"
     if union.unix_s() - scrubber.rot_found_at < _ROT_SHOWN_S:
         yield Alarm.ARCHIVE_DAMAGED, "damaged copies were found on an archive server, and repaired; check its disk"
-    if scrubber.lost:
-        yield Alarm.ARCHIVE_DAMAGED, f"{scrubber.lost} segments were damaged on every archive server"
+    if lost := scrubber.lost_since(union.unix_s() - _LOSS_SHOWN_S):
+        yield Alarm.ARCHIVE_DAMAGED, f"{lost} segments were damaged on every archive server"
