@@ -63,6 +63,13 @@ def test_a_knock_beside_the_reference_is_left_to_the_clearest_member() -> None:
     assert SoloGuard(1).decide(knocked()).substitute is None
 
 
+def test_no_member_is_looked_for_while_a_stream_is_filtered_or_rests() -> None:
+    for estimate in estimate_at(0.1, 0), between_turns():
+        members = iter([2])
+        SoloGuard(1).decide(replace(estimate, clearer={(2, 0): 0.01}), members)
+        assert [*members] == [2]
+
+
 def test_no_member_replaces_a_safe_estimate_or_a_reference_that_is_nearly_as_good() -> None:
     assert SoloGuard(1).decide(replace(estimate_at(0.1, 0), clearer={(2, 0): 0.01}), members=(2,)).filtered
     assert SoloGuard(1).decide(replace(knocked(), clearer={(2, 0): 0.9}), members=(2,)).substitute is None

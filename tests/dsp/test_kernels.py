@@ -29,6 +29,7 @@ def play(mics):
         if slot == 124:
             separator.arrange(channels[::-1], talkers, talkers)
         separator.push({it: scene.mics[it[0], slot] for it in channels if slot < 122 or it != (3, 0)}, {})
+        separator.fits([102, 999, 100])
         dereverberator.echoes(talkers)
         separator.learn()
         dereverberator.learn()

@@ -1,12 +1,14 @@
 """A stream that can be neither silent nor open ends, and is linked to its successor only where that is safe."""
 
 import math
+from functools import partial
 from itertools import count
 
 import numpy as np
 import pytest
 
 from micmesh.dsp import codec
+from micmesh.dsp.guard.choice import Prices
 from micmesh.dsp.identity.guesses import Guesses
 from micmesh.dsp.identity.talkers import Talkers
 from micmesh.dsp.primitives.units import SLOT_S
@@ -64,7 +66,7 @@ def a_leaver_and_a_newcomer() -> Room:
 
 
 def test_a_head_asks_to_end_a_waiting_stream(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("micmesh.dsp.guard.judge.are_spent", lambda ledgers, _: np.ones(len(ledgers), bool))
+    monkeypatch.setattr("micmesh.dsp.guard.judge.Prices", partial(Prices, end=-1))  # so every stream is spent
     room = a_leaver_and_a_newcomer()
     groups = [*groups_of(room), Group(SECOND, 0, (NODES - 1,), 0, track=20, waits_at=2)]
     assert SECOND in streams_asked_to_end(groups, room.talkers.guesses, 1)

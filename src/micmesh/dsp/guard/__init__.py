@@ -7,7 +7,7 @@ as it is when the reference's microphone has died.
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -52,18 +52,18 @@ class Guard:
     def knows_the_floor(self) -> bool:
         return self._blocks >= _FLOOR_FOUND_BLOCKS
 
-    def decide(self, estimate: Estimate, verdict: Verdict, members: Collection[int] = ()) -> GuardDecision:
-        """Returns the frame. `members` are the nodes whose signals could be sent in the reference's place."""
+    def decide(self, estimate: Estimate, verdict: Verdict, members: Iterable[int] = ()) -> GuardDecision:
+        """Returns the frame. `members` are the nodes whose signals could be sent in the reference's place.
+
+        They are read only for a frame that might be replaced, since finding them may mean decoding those signals.
+        """
         decision = self._at_the_reference(estimate, verdict)
         self._substitutions += _SUBSTITUTED_SHARE * (estimate.active > 0.5)
         self._substitutions = min(self._substitutions, _SUBSTITUTED_AT_ONCE)
-        clearer = [(noise, node) for (node, mic), noise in estimate.clearer.items() if node in members and mic == 0]
-        if clearer and self._substitutions >= 1 and not fragile_ends(self._last)[1]:
-            noise, node = min(clearer)
-            if _is_worth_substituting(estimate, verdict, noise):
-                self._substitutions -= 1
-                self._ended_with = FILTERED  # so the next frame has nothing to fade from
-                decision = GuardDecision(None, substitute=node)
+        if (node := self._clearer_member(estimate, verdict, members)) is not None:
+            self._substitutions -= 1
+            self._ended_with = FILTERED  # so the next frame has nothing to fade from
+            decision = GuardDecision(None, substitute=node)
         self._last = decision
         return decision
 
@@ -78,10 +78,22 @@ class Guard:
         self._last = GuardDecision(None, substitute=None if is_silent else node)
         return self._last
 
-    def _note_the_floor(self, reference: Samples) -> None:
+    def _clearer_member(self, estimate: Estimate, verdict: Verdict, members: Iterable[int]) -> int | None:
+        """Returns the member whose signal should replace this frame, if any."""
+        if verdict.option == FILTERED or estimate.active <= 0.5 or not estimate.outlook:
+            return None
+        if self._substitutions < 1 or fragile_ends(self._last)[1]:
+            return None
+        clearer = [(estimate.clearer[node, 0], node) for node in members if (node, 0) in estimate.clearer]
+        if not clearer:
+            return None
+        noise, node = min(clearer)
+        return node if _is_worth_substituting(estimate, verdict, noise) else None
+
+    def _note_the_floor(self, reference: Samples, power: float) -> None:
         self._floor.update(reference)
         self._blocks += 1
-        had_sound, self._has_sound = self._has_sound, bool(reference.any())
+        had_sound, self._has_sound = self._has_sound, power > 0 or bool(reference.any())
         if self._has_sound:
             self._gated_blocks = max(self._gated_blocks - 1, 0)
         elif had_sound:
@@ -90,11 +102,11 @@ class Guard:
     def _at_the_reference(self, estimate: Estimate, verdict: Verdict) -> GuardDecision:
         reference, outlook, option = estimate.reference, estimate.outlook, verdict.option
         assert reference is not None
-        self._note_the_floor(reference)
-        before, self._ended_with = self._ended_with, option
         power = float(reference.dot(reference)) / BLOCK
+        self._note_the_floor(reference, power)
+        before, self._ended_with = self._ended_with, option
         errors = np.full(PASSTHROUGH + 1, self._floor.rms**2) if outlook is None else np.exp(outlook.log_errors) * power
-        ringing_power = self._ringing_power + _AUDIBLE_RUMBLE * estimate.rumble_power
+        ringing_power = self._ringing_power
         # All that the filter took away may have been the talker, whatever the network foretold.
         removed_power = float(np.square(reference - estimate.voice).mean()) if option == FILTERED else 0.0
         self._ringing_power = _RINGING_PER_ERROR * max(float(errors[option]), removed_power) * (option != PASSTHROUGH)
@@ -110,6 +122,8 @@ class Guard:
             return GuardDecision(reference, step, is_degraded=True)
         if verdict.silent_risk > estimate.active:  # what the filter takes for noise may be the person
             noise_power = min(noise_power, self._floor.rms**2)
+        if estimate.rumble is not None:
+            ringing_power += _AUDIBLE_RUMBLE * float(estimate.rumble.var())
         return GuardDecision(reference, step, noise_power=noise_power, ringing_power=ringing_power)
 
     def _faded(self, voice: Samples, reference: Samples, before: int, is_closing: bool, error_power: float) -> Samples:
@@ -128,8 +142,7 @@ class Guard:
 def _is_worth_substituting(estimate: Estimate, verdict: Verdict, noise: float) -> bool:
     """Whether another microphone, with that share of the reference's noise, should replace the verdict's option."""
     assert estimate.reference is not None
-    if not estimate.outlook or verdict.option == FILTERED or estimate.active <= 0.5:
-        return False
+    assert estimate.outlook
     level = float(estimate.reference.dot(estimate.reference)) / estimate.usual_energy
     errors = np.exp(estimate.outlook.log_errors) * level
     return bool(errors[verdict.option] - noise * errors[PASSTHROUGH] > _SUBSTITUTION_COST * verdict.usual_error)

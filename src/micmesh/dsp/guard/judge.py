@@ -11,6 +11,8 @@ from micmesh.dsp.guard.features import Features, Memory
 from micmesh.dsp.guard.view import Field, View
 from micmesh.dsp.mwf.estimate import Outlook
 from micmesh.dsp.mwf.network import PASSTHROUGH
+from micmesh.dsp.native import Indices, kernel
+from micmesh.dsp.primitives.units import Floats
 
 
 class Verdict(NamedTuple):
@@ -37,13 +39,13 @@ class Judge:
         if not view.places:
             return {}
         inputs = self._features.of(view)
-        places = [view.places[row] for row in inputs.rows]
+        places = [view.places[row] for row in inputs.rows.tolist()]
         ledgers = self._ledgers.of([place.stream for place in places])
         if not places:
             return {}
         chances = net.chances(inputs)
-        log_errors = Outlook.read(view.outlooks[inputs.rows]).log_errors
-        is_judged = view.sounds[inputs.rows, Field.IS_JUDGED] > 0
+        log_errors = Outlook.read(view.outlooks).log_errors.take(inputs.rows, 0)
+        is_judged = view.sounds[:, Field.IS_JUDGED].take(inputs.rows) > 0
         is_waiting = np.array([place.waits_at != 0 for place in places])
         outlooks = Outlooks(chances, log_errors, is_judged, inputs.levels, is_waiting)
         verdicts = verdicts_on(outlooks, ledgers, self._prices)
@@ -52,8 +54,20 @@ class Judge:
 
 def verdicts_on(outlooks: Outlooks, ledgers: NDArray[np.void], prices: Prices) -> list[Verdict]:
     """Returns the verdict on each stream's frame, and enters it in that stream's ledger."""
+    chances, log_errors, is_judged, levels, is_waiting = outlooks
+    chances, log_errors, levels = (np.ascontiguousarray(each, np.float32) for each in (chances, log_errors, levels))
+    outlooks = Outlooks(chances, log_errors, is_judged, levels, is_waiting)
+    columns = _verdicts(outlooks, ledgers.view(np.float32).reshape(len(ledgers), -1), np.array(prices, np.float32))
+    return [*map(Verdict, *(column.tolist() for column in columns))]
+
+
+@kernel("_choice")
+def _verdicts(
+    outlooks: Outlooks, ledger_rows: Floats, price_list: Floats
+) -> tuple[Indices, Floats, Floats, NDArray[np.bool_], Floats, NDArray[np.bool_]]:
+    """Returns each field of the verdicts."""
+    ledgers, prices = ledger_rows.view(LEDGER)[:, 0], Prices(*price_list.tolist())
     options = choose(outlooks, ledgers, prices)
     turn, silent_risk = outlooks.chances[:, IN_TURN], outlooks.chances[:, MISS_IF_SILENT]
     is_degraded = (options == PASSTHROUGH) & (turn < prices.unlikely_turn)
-    columns = options, turn, silent_risk, is_degraded, usual_errors(ledgers), are_spent(ledgers, prices)
-    return [*map(Verdict, *(column.tolist() for column in columns))]
+    return options, turn, silent_risk, is_degraded, usual_errors(ledgers), are_spent(ledgers, prices)

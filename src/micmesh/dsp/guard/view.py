@@ -12,7 +12,7 @@ import numpy as np
 
 from micmesh.dsp.guard.timbre import TIMBRE_FIELDS, timbres
 from micmesh.dsp.identity.guesses import Guesses
-from micmesh.dsp.mwf.estimate import Estimate
+from micmesh.dsp.mwf.estimate import Estimate, Outlook
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import Floats
 
@@ -63,6 +63,7 @@ def view_of(places: Sequence[Place], guesses: Guesses, estimates: Mapping[int, E
     """Returns the view of the frame that the separator has just made. `estimates` are by track, and may lack some."""
     sounds = np.zeros((len(places), len(Field)), np.float32)
     outlooks = np.zeros((len(places), OUTLOOK_FIELDS), np.float32)
+    margin_logits, log_errors, _ = Outlook.read(outlooks)
     voiced = []
     for row, place in enumerate(places):
         estimate = estimates.get(place.track)
@@ -71,7 +72,7 @@ def view_of(places: Sequence[Place], guesses: Guesses, estimates: Mapping[int, E
             continue
         sounds[row] = _sound(estimate)
         if estimate.outlook:
-            outlooks[row] = np.append(estimate.outlook.margin_logits, estimate.outlook.log_errors)
+            margin_logits[row], log_errors[row], _ = estimate.outlook
             voiced.append(row)
     heard = np.zeros((len(places), TIMBRE_FIELDS), np.float32)
     if voiced:
@@ -89,9 +90,9 @@ def _sound(estimate: Estimate) -> list[float]:
         True,
         reference is not None,
         estimate.outlook is not None,
-        0.0 if reference is None else math.log(float(reference @ reference) + _LEAST_ENERGY),
+        0.0 if reference is None else math.log(float(reference.dot(reference)) + _LEAST_ENERGY),
         math.log(estimate.usual_energy + _LEAST_ENERGY) if math.isfinite(estimate.usual_energy) else 0.0,
-        math.log(float(estimate.voice @ estimate.voice) + _LEAST_ENERGY),
+        math.log(float(estimate.voice.dot(estimate.voice)) + _LEAST_ENERGY),
         estimate.is_tracked,
         estimate.missing_channels,
         estimate.is_anothers,

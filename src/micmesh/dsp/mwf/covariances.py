@@ -27,7 +27,7 @@ _Number = TypeVar("_Number", bound=np.number)
 
 _FIRST_LEVEL = 0.6  # a talker's first guessed power at other microphones, over that at its reference
 _FIRST_SHORT = 1e-8
-_SPARE_PLACES = 4  # for talkers yet to be found; pages that are never written cost no memory
+_SPARE_PLACES = 16  # for talkers yet to be found, since moving all takes 30 ms. Pages never written cost no memory.
 
 
 class SpatialCovariances:

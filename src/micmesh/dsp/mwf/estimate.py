@@ -40,4 +40,4 @@ class Estimate:
     is_anothers: bool = False  # the reference is a mixing desk, and somebody else has taken its microphone
     is_tracked: bool = False  # the tracker has just heard this talker's place, and the filter hears no other talker
     is_dead: bool = False  # the reference's microphone has died, so only the others say whether the talker is speaking
-    rumble_power: float = 0.0  # of what was taken out of `reference`
+    rumble: Samples | None = None  # what was taken out of `reference`

@@ -8,6 +8,7 @@
 The SCMs learn from the second solve, after the frame has been sent. Arrays are (source, bin), and noise comes last.
 """
 
+import cmath
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -64,17 +65,17 @@ class WienerFilter:
         self._has_unlearned_frame = False
         shapes = (PAST_POWERS, BINS), (2,), (), ()
         self.past = History(np.arange(0), *(np.zeros((0, *shape), np.float32) for shape in shapes))
-        self._quiet_frames = np.zeros(0, int)  # since each source was audible
+        self._quiet_frames: list[int] = []  # since each source was audible
         self._innovation: Floats = np.zeros((0, GROUPS), np.float32)  # each microphone's mean of late
 
     def rearrange(self, talkers: Former, mics: Former, references: Sequence[int]) -> None:
         self.learn()
-        sources = [*talkers, len(self._quiet_frames) - 1 if len(self._quiet_frames) else None]
+        sources = [*talkers, len(self._quiet_frames) - 1 if self._quiet_frames else None]
         self.model.rearrange(sources, mics, references)
         self.network.rearrange(sources)
         kept, chances, path_age = (carry_over(each, sources) for each in self.past[1:4])
         self.past = History(np.array([*references, 0]), kept, chances, path_age, self.model.learned_frames)
-        self._quiet_frames = carry_over(self._quiet_frames, sources)
+        self._quiet_frames = [0 if before is None else self._quiet_frames[before] for before in sources]
         self._innovation = carry_over(self._innovation - 1, mics) + 1
         self._first_mic_noise = np.full_like(self._innovation, _FIRST_MIC_NOISE)
         self.steering = SteeringVectors(len(sources), len(mics))
@@ -105,11 +106,7 @@ class WienerFilter:
         mic_noise = np.exp(self.network.mic_noise(mic_features.mT))
         past.chances[awake] = expit(activity)
         past.chances[-1] = 1
-        is_audible = past.chances[:, 0] > _AUDIBLE_CHANCE
-        self._quiet_frames = np.where(is_audible, 0, self._quiet_frames + 1)
-
-        (sounding,) = is_audible[awake].nonzero()  # among those awake
-        (learners,) = (past.chances[awake[sounding], 1] > _LEARNING_CHANCE).nonzero()
+        sounding, learners = self._find_sounding(awake.tolist())
         fit = self.model.solve(seen, awake[sounding], powers.correct(base, corrections, sounding), mic_noise, learners)
         rows = np.array([row for row, source in enumerate(fit.sources.tolist()) if source in wanted], np.intp)
         voices, error = np.zeros((len(wanted), BINS), np.complex64), np.zeros(len(wanted), np.float32)
@@ -123,7 +120,7 @@ class WienerFilter:
                 self._gains, terms[0], terms[1], terms[2], terms[3], seen.amplitude
             )
         self.trace, self._has_unlearned_frame = Trace(seen, base, fit, rows, terms), True
-        is_finite = bool(np.isfinite(fit.whitened[-1].sum() + voices.sum() + activity.sum()))
+        is_finite = cmath.isfinite(complex(fit.whitened[-1].sum()) + complex(voices.sum()) + float(activity.sum()))
         references = spectra[mics := past.references[wanted]]
         references[~present[mics]] = 0
         return Separation(voices, references, error, activity[awake.searchsorted(wanted)], is_finite)
@@ -176,8 +173,22 @@ class WienerFilter:
 
         The few whose direct paths fit the frame best are woken for it. A wanted talker never sleeps, so none is muted.
         """
-        is_awake = (self._quiet_frames < _FRAMES_TO_SLEEP) | (clarity == 0)
-        is_awake[wanted] = True
-        if len(asleep := (~is_awake).nonzero()[0]):
-            is_awake[asleep[(-match[asleep].sum(1)).argsort()[: _WOKEN + len(asleep) // 4]]] = True
-        return np.asarray(is_awake.nonzero()[0])
+        clarities = clarity.tolist()
+        quiet = (source for source, frames in enumerate(self._quiet_frames) if frames >= _FRAMES_TO_SLEEP)
+        asleep = [source for source in quiet if clarities[source] != 0 and source not in wanted]
+        if asleep:
+            by_fit = (-match[asleep].sum(1)).argsort().tolist()
+            asleep = [asleep[rank] for rank in by_fit[_WOKEN + len(asleep) // 4 :]]
+        return np.array([source for source in range(len(clarities)) if source not in asleep], np.intp)
+
+    def _find_sounding(self, awake: list[int]) -> tuple[Indices, Indices]:
+        """Returns the rows of `awake` that are audible, and the rows of those that are to learn from the frame.
+
+        It uses lists, since each kind of numpy call costs tens of microseconds after a solve has emptied the caches.
+        """
+        chances = self.past.chances.tolist()
+        for source, (audible, _) in enumerate(chances):
+            self._quiet_frames[source] = 0 if audible > _AUDIBLE_CHANCE else self._quiet_frames[source] + 1
+        sounding = [row for row, source in enumerate(awake) if not self._quiet_frames[source]]
+        learners = [index for index, row in enumerate(sounding) if chances[awake[row]][1] > _LEARNING_CHANCE]
+        return np.array(sounding, np.intp), np.array(learners, np.intp)

@@ -11,6 +11,7 @@ from micmesh.dsp.danse import GROUP_APERTURE
 from micmesh.dsp.mwf.dropouts import Dropouts
 from micmesh.dsp.mwf.estimate import GROUP_MIC, UNJUDGED, Channel, Estimate, Outlook
 from micmesh.dsp.mwf.filter import Separation, WienerFilter
+from micmesh.dsp.mwf.fits import FIT_FIELDS, fits
 from micmesh.dsp.mwf.grid import analyse, synthesise
 from micmesh.dsp.mwf.network import Network
 from micmesh.dsp.mwf.normaliser import GainNormaliser
@@ -22,9 +23,6 @@ from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats, Samples, Spectra
 
 Paths: TypeAlias = Mapping[int, Mapping[int, tuple[float, float]]]  # by stream, then node: delay and strength
 
-FIT_FIELDS = 8
-_MATCH_BANDS, _BAND_BINS = 4, 112
-_MATCHED_BINS = _MATCH_BANDS * _BAND_BINS
 _MATURE_FRAMES = 24
 _TRACKED_SLOTS = 8  # two of the tracker's refreshes
 _STALE_SLOTS = round(10 / SLOT_S)  # what was learned of a microphone that nothing checks drifts, and is forgotten
@@ -45,7 +43,7 @@ class _Plain(NamedTuple):
     """A reference's own frame."""
 
     samples: Samples | None = None  # less its rumble; None if either block was lost
-    rumble_power: float = 0.0
+    rumble: Samples | None = None
 
 
 class Separator:
@@ -109,8 +107,9 @@ class Separator:
             output.is_dead = row in dead
             energies[row] *= not output.is_dead
         used = tuple(sorted(compress(self._channels, energies)))
-        found = self._separate(energies, wanted) if wanted and len(used) > 1 else None
-        plain = dict(zip(self._outputs, self._plain(rows), strict=True))
+        with np.errstate(all="ignore"):
+            found = self._separate(energies, wanted) if wanted and len(used) > 1 else None
+            plain = dict(zip(self._outputs, self._plain(rows), strict=True))
         if found is None:
             for output in self._outputs.values():
                 output.tail = None
@@ -180,19 +179,13 @@ class Separator:
         A fit has the frame's match with the direct path in four bands, that path's clarity, the chance that the talker
         is audible, the frames learned from, and the path's age. A likeness is of covariances, and of direct paths.
         """
-        fits = np.zeros((len(streams), FIT_FIELDS), np.float32)
-        likeness = np.zeros((len(streams), len(streams), 2), np.float32)
         if not (self._channel_gains and self.filter.matched):
-            return fits, likeness
-        rows = [row for row, stream in enumerate(streams) if stream in self._sources]
-        sources = [self._sources[streams[row]] for row in rows]
-        (match, clarity), past = self.filter.matched, self.filter.past
-        fits[rows, :_MATCH_BANDS] = match[sources, :_MATCHED_BINS].reshape(-1, _MATCH_BANDS, _BAND_BINS).mean(2)
-        known = clarity[sources], past.chances[sources, 0], past.learned_frames[sources], past.path_age[sources]
-        fits[rows, _MATCH_BANDS:] = np.transpose(known)
-        for field, pairs in enumerate((self.filter.model.likeness, self.filter.steering.likeness)):
-            likeness[..., field][np.ix_(rows, rows)] = pairs[np.ix_(sources, sources)]
-        return fits, likeness
+            count = len(streams)
+            return np.zeros((count, FIT_FIELDS), np.float32), np.zeros((count, count, 2), np.float32)
+        unknown = len(self._sources)
+        sources = np.array([self._sources.get(stream, unknown) for stream in streams], np.intp)
+        past, likeness = self.filter.past, (self.filter.model.likeness, self.filter.steering.likeness)
+        return fits(*self.filter.matched, past.chances, past.learned_frames, past.path_age, likeness, sources)
 
     def is_mature(self, stream: int) -> bool:
         """Whether this talker has been heard for long enough to be filtered well."""
@@ -228,8 +221,7 @@ class Separator:
     def _separate(self, energies: list[float], wanted: list[int]) -> Separation | None:
         self._unheard_slots = [0 if it else slots + 1 for it, slots in zip(energies, self._unheard_slots, strict=True)]
         gains, present = self._normaliser.gains(energies), np.array(energies, bool)
-        with np.errstate(all="ignore"):
-            found = self.filter.separate(analyse(_amplified(self._windows.samples, gains)), present, wanted)
+        found = self.filter.separate(analyse(_amplified(self._windows.samples, gains)), present, wanted)
         if found.is_finite:
             self._channel_gains = gains
             for row, gain in enumerate([gains[self._references[source]] for source in wanted]):
@@ -266,7 +258,7 @@ class Separator:
             samples[:OVERLAP] += tail
         is_tracked = output.tracked_slots > 0 and self.rivals_chance(stream) < 0.5
         judged = active, output.usual_energy, outlook, len(self._channels) - len(used), self._clearer(stream, noises)
-        notes = False, is_tracked, output.is_dead, plain.rumble_power
+        notes = False, is_tracked, output.is_dead, plain.rumble
         return Estimate(samples[:BLOCK], plain.samples, channels, *judged, *notes)
 
     def _clearer(self, stream: int, noises: list[float]) -> dict[Channel, float]:
@@ -279,14 +271,12 @@ class Separator:
     def _unfiltered(self, stream: int, plain: _Plain, active: float) -> Estimate:
         voice = np.zeros(BLOCK, np.float32) if plain.samples is None else plain.samples
         judged = active, self._outputs[stream].usual_energy, None
-        return Estimate(voice, plain.samples, (self._talkers[stream],), *judged, rumble_power=plain.rumble_power)
+        return Estimate(voice, plain.samples, (self._talkers[stream],), *judged, rumble=plain.rumble)
 
     def _plain(self, rows: list[int]) -> list[_Plain]:
-        windows = self._windows.samples[rows]
-        with np.errstate(all="ignore"):
-            frames = highpass_middle(windows)
-            rumble_powers = (windows[:, BLOCK // 2 : -BLOCK // 2] - frames).var(axis=1).tolist()
-        plain = zip(rows, map(_Plain, frames, rumble_powers), strict=True)
+        windows = self._windows.samples.take(rows, 0)
+        frames = highpass_middle(windows)
+        plain = zip(rows, map(_Plain, frames, windows[:, BLOCK // 2 : -BLOCK // 2] - frames), strict=True)
         return [each if self._windows.are_whole[row] else _Plain() for row, each in plain]
 
 
