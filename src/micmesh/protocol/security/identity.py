@@ -1,6 +1,7 @@
 """A station's own key: one secret, from which come an Ed25519 pair for signing and an X25519 pair for key agreement."""
 
 import hashlib
+from functools import lru_cache
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
@@ -32,10 +33,16 @@ class Identity:
 
 def is_signed_by(public_key: bytes, signature: bytes, data: bytes) -> bool:
     try:
-        Ed25519PublicKey.from_public_bytes(public_key[:32]).verify(signature, data)
+        _verifier(public_key[:32]).verify(signature, data)
     except InvalidSignature:
         return False
     return True
+
+
+@lru_cache(16)
+def _verifier(signing_key: bytes) -> Ed25519PublicKey:
+    """Returns the library's form of that key. Making it anew was a quarter of each check, on cold caches."""
+    return Ed25519PublicKey.from_public_bytes(signing_key)
 
 
 def fingerprint(public_key: bytes) -> str:
