@@ -13,9 +13,11 @@ from random import Random
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
+from micmesh.devices import hardware
 from micmesh.lab.simulator import room, world
 from micmesh.lab.simulator.process import SimulatedProcess
 from micmesh.node.node import Node
+from micmesh.protocol.plan import Plan
 from micmesh.protocol.station import Effect, Input, Overslept
 
 _OVERSLEPT_S = 0.003  # as in `devices.driver`
@@ -27,7 +29,7 @@ class Host(NamedTuple):
     stall_s: float = 0.025  # the mean of an exponential distribution
     work_s: float = 0.01  # for which a head filters a slot
     cores: int = 0  # the stations on one core stall together. With 0, each has its own.
-    load: float = 0.55  # the share of the machine's time that programs use
+    load: float = 0.55  # the share of the machine's time that programs use while the room sheds nothing
     from_s: float = -math.inf  # between these, there are stalls
     until_s: float = math.inf
     draw: int = 0
@@ -60,6 +62,20 @@ class Core:
         return self._stalls[index]
 
 
+def _cost_of(plan: Plan | None) -> float:
+    """Returns a room's work against that with two heads and 24 senders, by the ladder's table of costs."""
+    if plan is None or not plan.filterers:
+        return 0.52
+    return 0.54 + 0.01 * min(len(plan.senders), 24) + (0.22 if len(plan.filterers) > 1 else 0.0)
+
+
+def _load_of(idle: float, stolen: float) -> float:
+    """Returns what a node makes of those shares in the kernel's counts."""
+    if not hasattr(hardware, "load_between"):  # as in 0.5.0, which the benchmark also runs
+        return 1 - idle
+    return hardware.load_between(hardware.ProcessorTimes(0, 0, 0), hardware.ProcessorTimes(1, idle, stolen))
+
+
 class _Process(SimulatedProcess):
     """Tells its station of a late wake, as the driver does."""
 
@@ -88,9 +104,9 @@ class _World(world.World):
     def _tell_the_load(self) -> None:
         stolen = self._host.stolen if self._host.from_s < self.now_s < self._host.until_s else 0.0
         for process in self.processes.values():
-            if isinstance(process.station, Node):
-                process.station.standing.machine_load = min(self._host.load + stolen, 1.0)
-                process.station.standing.machine_stolen = stolen
+            if isinstance(node := process.station, Node):
+                used = self._host.load * _cost_of(node._plans.newest)
+                node.standing.machine_load = _load_of(max(1 - used - stolen, 0.0), stolen)
         self.at(self.now_s + _LOAD_EVERY_S, self._tell_the_load)
 
     def _core_of(self, me: int) -> Core:

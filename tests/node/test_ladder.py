@@ -1,8 +1,13 @@
 """Rooms that share a machine find a step that it can carry, and stay there."""
 
+import os
+from pathlib import Path
+
 import numpy as np
 import pytest
 
+from micmesh.devices import hardware
+from micmesh.devices.hardware import ProcessorTimes, load_between
 from micmesh.node.coordinator.head_choice import HeadChoice
 from micmesh.node.coordinator.lateness import Lateness, LatenessGauge
 from micmesh.node.coordinator.load_shedding import LoadShedder, Step
@@ -123,6 +128,42 @@ def test_a_room_that_is_only_woken_late_sheds_nothing_and_says_why(shares_the_ma
         room.update(PLAN, now_s)
     expected = (Step.FULL, Hardship.WOKEN_LATE) if shares_the_machine else (Step.SMALL, Hardship.FEWER_SENDERS)
     assert (room.step, room.hardship(60)) == expected
+
+
+def steps_on_a_stolen_machine(used: float, stolen: float) -> list[Step]:
+    """Its nodes are very late, and its heads lose frames. `used` is the share of its time that the full step takes."""
+    room, steps = LoadShedder(HeadChoice("2", None, 0), 0), []
+    for now_s in np.arange(0, 90, TICK_S).tolist():
+        idle = max(1 - stolen - used * COSTS[room.step], 0)
+        room.load = load_between(ProcessorTimes(0, 0, 0), ProcessorTimes(1, idle, stolen))
+        room.lateness = Lateness(0.06, 0.05, True)
+        room.note(Heard(1, Overloaded(OverloadLevel.LOSING_FRAMES), now_s))
+        room.update(PLAN, now_s)
+        steps.append(room.step)
+    return steps
+
+
+@pytest.mark.parametrize(("used", "stolen"), [(0.55, 0.25), (0.4, 0.45), (0.65, 0.0)])
+def test_a_late_room_keeps_its_second_head_while_its_machine_has_time_to_spare(used: float, stolen: float) -> None:
+    assert max(steps_on_a_stolen_machine(used, stolen)) is Step.THRIFTY
+
+
+def test_a_machine_that_is_left_too_little_by_its_host_sheds_no_more_than_it_must() -> None:
+    assert steps_on_a_stolen_machine(0.67, 0.25)[-1] is Step.ONE_HEAD
+
+
+@pytest.mark.parametrize(("used", "stolen"), [(1.8, 0.0), (1.35, 0.25), (0.55, 0.7)])
+def test_a_machine_with_no_idle_time_sheds_whoever_has_taken_it(used: float, stolen: float) -> None:
+    steps = steps_on_a_stolen_machine(used, stolen)
+    assert steps[round(5 / TICK_S)] >= Step.SMALL and Step.FLOOR in steps
+
+
+def test_the_kernels_count_of_stolen_time_is_read(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    ticks = os.sysconf("SC_CLK_TCK")
+    rows = [f"cpu{number} 1 2 3 {4 * ticks} {ticks} 6 7 {8 * ticks} 9 10" for number in os.sched_getaffinity(0)]
+    (stat := tmp_path / "stat").write_text("\n".join(["cpu  1 1 1 1 1 1 1 1 1 1", *rows, "intr 5"]))
+    monkeypatch.setattr(hardware, "_TIMES", stat)
+    assert hardware.read_times()[1:] == pytest.approx((5, 8))
 
 
 def test_a_starved_room_that_has_settled_finds_time_for_a_second_look() -> None:

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import asdict
@@ -25,12 +26,22 @@ NODE_NICENESS = 4
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _TIMES = Path("/proc/stat")
 _GROUPS, _OWN_GROUPS = Path("/sys/fs/cgroup"), Path("/proc/self/cgroup")
+_IDLE, _WAITING_FOR_IO, _STOLEN = 4, 5, 8  # columns of `_TIMES`
 _LOAD_EVERY_S = 1.5
+_LEAST_LOAD = 0.01
 _REFERENCE_S = 0.00045  # for `_sample_of_work`, on one core of an AMD EPYC of the Zen 5 generation
 _TRIES = 5
 _READINGS, _READ_EVERY_S = 6, 10.0
 _CLEAR_CHANGE = 1.5
 _log = logging.getLogger(__name__)
+
+
+class ProcessorTimes(NamedTuple):
+    """Means over some processors, since the machine booted."""
+
+    at_s: float  # on the monotonic clock
+    idle_s: float
+    stolen_s: float  # by the host of a virtual machine
 
 
 def measure_slowness() -> float:
@@ -63,12 +74,23 @@ def machine_number() -> int:
 
 def watch_the_load(standing: Callable[[], Standing]) -> None:
     """Keeps `machine_load` up to date, for the processors that this program may use. It never returns."""
-    at_s, idle_s, throttles = time.monotonic(), _idle_s(), _count_throttles()
+    times, throttles = read_times(), _count_throttles()
     while True:
         time.sleep(_LOAD_EVERY_S)
-        (then_s, idle_then_s), (at_s, idle_s) = (at_s, idle_s), (time.monotonic(), _idle_s())
+        times_then, times = times, read_times()
         throttles_then, throttles = throttles, _count_throttles()
-        standing().machine_load = 1.0 if throttles > throttles_then else 1 - (idle_s - idle_then_s) / (at_s - then_s)
+        standing().machine_load = 1.0 if throttles > throttles_then else load_between(times_then, times)
+
+
+def load_between(before: ProcessorTimes, after: ProcessorTimes) -> float:
+    """Returns the share that programs used of the time that the machine's host left it. It is never 0, or unknown.
+
+    A machine with no idle time is full, however much of the rest was stolen.
+    """
+    left_s = (after.at_s - before.at_s) - (after.stolen_s - before.stolen_s)
+    if left_s <= 0:
+        return 1.0
+    return max(1 - (after.idle_s - before.idle_s) / left_s, _LEAST_LOAD)
 
 
 def _count_throttles() -> int:
@@ -88,11 +110,14 @@ def _throttles_of(group: Path) -> int:
     return 0
 
 
-def _idle_s() -> float:
-    """The mean of those processors, since the machine booted."""
+def read_times() -> ProcessorTimes:
+    """Returns the kernel's counts for the processors that this program may use."""
     names = {f"cpu{number}" for number in os.sched_getaffinity(0)}
     rows = [row for row in map(str.split, _TIMES.read_text().splitlines()) if row and row[0] in names]
-    return sum(int(row[4]) + int(row[5]) for row in rows) / os.sysconf("SC_CLK_TCK") / len(names)
+    tick_s = 1 / os.sysconf("SC_CLK_TCK") / len(names)
+    idle_ticks = sum(int(row[_IDLE]) + int(row[_WAITING_FOR_IO]) for row in rows)
+    stolen_ticks = sum(int(row[_STOLEN]) for row in rows)
+    return ProcessorTimes(time.monotonic(), idle_ticks * tick_s, stolen_ticks * tick_s)
 
 
 class HardwareGauge:

@@ -86,7 +86,9 @@ class Standing:
 
     def __init__(self) -> None:
         self.hardware = Hardware()  # whoever watches the devices may replace it at any time
-        self.machine_load = 0.0  # likewise: the share of its processors' time that all programs have lately used
+        self.machine_load = (
+            0.0  # likewise: the share that all programs have lately used of the time that was not stolen
+        )
         self._best = 0  # until it hears, it supposes that better nodes are booting too
         self._outranked_since_s = math.inf
         self._proof_s = _LEAST_PROOF_S
