@@ -147,7 +147,6 @@ def test_a_leader_whose_cable_is_out_is_replaced() -> None:
         assert len(causes) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="QC4: a prompt pong is taken for proof that the twin's cable lost no word")
 def test_a_lossy_cable_of_the_twin_is_no_failure_of_the_leader() -> None:
     """The leader's words are lost until TCP repeats them, and the twin's ping is not."""
     with paired_room(loss=0) as (room, causes):

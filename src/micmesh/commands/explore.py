@@ -44,6 +44,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # Twins find what a takeover within a frame leaves behind. It is off since a run draws one kind. Run it too after
     # any change to takeovers. See journal/mirror.md.
     kinds.add_argument("--twins", action="store_true", help="draw faults of a leader and of its twin, close together")
+    # Stalls find what a twin does when it, or its leader, keeps bad time. It is off since a run draws one kind. Run it
+    # too after any change to a twin's verdict. See journal/who-leads.md.
+    kinds.add_argument("--stalls", action="store_true", help="draw those, while either gateway keeps stalling")
     # Boards find what goes wrong as roles pass between unlike nodes. It is off since a run draws one kind. Run it too
     # after any change to elections or to the choice of heads and keepers. See journal/roles.md.
     kinds.add_argument("--boards", action="store_true", help="draw Wi-Fi, slow nodes, and the loss of wired ones")
@@ -60,6 +63,7 @@ def run(arguments: argparse.Namespace) -> int:
         splits.draw: arguments.splits,
         boards.draw: arguments.boards,
         twins.draw: arguments.twins,
+        twins.draw_with_stalls: arguments.stalls,
     }
     draw = next((draw for draw, is_wanted in kinds.items() if is_wanted), schedule.draw)
     totals, failures = Counter[str](), 0

@@ -17,6 +17,7 @@ from micmesh.gateway.twin.judge import Cause, verdict
 from micmesh.gateway.twin.mirror import Mirror
 from micmesh.gateway.twin.pulse import Pulse
 from micmesh.gateway.twin.source import OrdersSource, PastSource, Standing
+from micmesh.gateway.twin.stalls import MEMORY_S
 from micmesh.gateway.twin.succession import Succession, most_heard_at_s
 from micmesh.gateway.twin.words import Answer, Beat, Opening, Report, Word
 from micmesh.protocol.messages import ReplicaSet
@@ -95,7 +96,7 @@ class Pairing:
         if isinstance(word, Answer):
             self._take_answer(word, now_s)
             return False
-        self._pulse.hear(word.at, now_s)
+        self._pulse.hear(word, now_s)
         self._watch.on_the_wire_at_s = self._pulse.alive_at_s
         if isinstance(word, Beat):
             return False
@@ -107,7 +108,7 @@ class Pairing:
             return False
         if word.opening:
             self.mirror = Mirror(word, now_s)
-            self._pulse.note_irregularity(word.opening.irregularity_s, now_s)
+            self.succession.own_up(word.opening.stalls)
         if self.mirror is None:
             return False
         self.mirror.take(word)
@@ -133,7 +134,9 @@ class Pairing:
         if self.mirror is None or not self._can_go_on(self.mirror, now_s):
             self.succession.look_at_s = math.inf
             return None
-        return verdict(self.succession.evidence(self.mirror, now_s))
+        cause = verdict(self.succession.evidence(self.mirror, now_s))
+        self._pulse.is_given_up = cause in (Cause.SILENT, Cause.UNPLUGGED)
+        return cause
 
     @property
     def look_at_s(self) -> float:
@@ -145,7 +148,7 @@ class Pairing:
         """Returns whether it could take over within a frame, and would then serve the room well."""
         hears_most = now_s < most_heard_at_s(self._context, mirror.announcement, now_s) + _READY_FOR_S
         is_heard = self.roll_call.is_heard(now_s - _HEARD_WITHIN_S)
-        return self._can_go_on(mirror, now_s) and hears_most and is_heard and self.succession.stalls.keeps_up
+        return self._can_go_on(mirror, now_s) and hears_most and is_heard and self.succession.keeps_up(now_s)
 
     def _can_go_on(self, mirror: Mirror, now_s: float) -> bool:
         """Returns whether the mirror has all that a takeover needs."""
@@ -168,7 +171,7 @@ class Pairing:
         return self._report(self._leader, events, now_s)
 
     def _last_beat(self, now_s: float) -> Beat | None:
-        """Shows a twin that has taken over for how long this leader was silent, so that the next one waits longer."""
+        """Shows a twin that has taken over for how long this leader was silent, which it is told as the next twin."""
         has_reported, self._source = self._source is not None, None
         return Beat(now_s) if has_reported else None
 
@@ -212,6 +215,7 @@ class Pairing:
             leased_until=leader.lease.ends_at_s,
             radio_at=self._radio_at_s,
             in_touch_at=min(hears_most_at + SLOT_S, heard_by_keepers_at),
+            lacks_a_proxy=not self._context.listening.hears_the_proxy(now_s),
             wants_sound=wants_sound,
             nodes_listen_from_boot=self._context.listening.nodes_listen_from_boot,
             hands_over=self.hands_over,
@@ -221,7 +225,7 @@ class Pairing:
         """Returns it with the events, which then begin with the plan in force."""
         links = (link for link in self._standing.links if link not in events)
         groups = self._standing.groups
-        opening = Opening(tuple(links), self._pulse.irregularity_s(now_s))
+        opening = Opening(tuple(links), tuple(reversed(self._pulse.leaders_stalls.since(now_s - MEMORY_S))))
         return opening, [groups, *events] if groups and groups not in events else events
 
 

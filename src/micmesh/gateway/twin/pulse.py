@@ -1,46 +1,46 @@
-"""When a leader was last alive, and how long a silence of it means nothing."""
+"""When a leader was last alive, and which of the two gateways has stood still."""
 
 import math
 
-from micmesh.gateway.twin.words import BEAT_EVERY_S
+from micmesh.gateway.twin.stalls import FAULT_S, Stalls
+from micmesh.gateway.twin.words import Beat, Report
 from micmesh.orders.ledger import DRIFT
 
-_LEAST_SILENCE_S = 0.03
-_PATIENCE = 4.0  # times the most that a beat has lately been overdue. A busy host's delays have a long tail.
-_MOST_SILENCE_S = 0.375
-_MEMORY_S = 30.0
-_FAILURE_S = 0.25  # so long a silence was a fault, and says nothing of the next
+_LONGEST_HABIT_S = FAULT_S - 0.01
 
 
 class Pulse:
-    """It goes by the times at which words were sent. So a twin's own slowness is no silence of the leader's."""
+    """A gap between the times at which words were sent is the leader's stall. A beat that is read late is the twin's.
+
+    So is one that the cable has held up, since that silence says as little about the leader.
+    """
 
     def __init__(self) -> None:
         self.alive_at_s = -math.inf  # on this gateway's clock
         self.behind_s = math.inf  # the leader's clock, with the quickest trip of a word
+        self.leaders_stalls, self.own_stalls = Stalls(), Stalls()
+        self.is_given_up = False  # the twin has taken over in the present silence
         self._sent_at = -math.inf
-        self._worst_s, self._worst_at_s = 0.0, -math.inf
 
     def start_over(self) -> None:
         """For another connection, whose far end may have another clock."""
         self.alive_at_s, self.behind_s, self._sent_at = -math.inf, math.inf, -math.inf
+        self.is_given_up = False
 
-    def hear(self, sent_at: float, now_s: float) -> None:
-        silent_s = max(sent_at - self._sent_at, 0.0)
-        self._sent_at = max(sent_at, self._sent_at)
-        self.behind_s = min(self.behind_s + 2 * DRIFT * silent_s, now_s - sent_at)
+    def hear(self, word: Beat | Report, now_s: float) -> None:
+        if self.is_given_up:
+            self._note_the_fatal_silence(now_s)
+        silent_s = max(word.at - self._sent_at, 0.0)
+        self._sent_at = max(word.at, self._sent_at)
+        self.behind_s = min(self.behind_s + 2 * DRIFT * silent_s, now_s - word.at)
         self.alive_at_s = self._sent_at + self.behind_s
-        if silent_s < _FAILURE_S:
-            self.note_irregularity(silent_s, now_s)
+        if math.isfinite(silent_s):
+            self.leaders_stalls.note(silent_s, self.alive_at_s)
+        if isinstance(word, Beat):  # a report is dated before the leader's loop has made and sent it
+            self.own_stalls.note(now_s - self.alive_at_s, now_s)
 
-    def note_irregularity(self, silent_s: float, now_s: float) -> None:
-        if silent_s > self.irregularity_s(now_s):
-            self._worst_s, self._worst_at_s = silent_s, now_s
-
-    def irregularity_s(self, now_s: float) -> float:
-        """Returns the longest recent silence, which counts for less as it ages."""
-        return self._worst_s * math.exp(min(self._worst_at_s - now_s, 0) / _MEMORY_S)
-
-    def patience_s(self, now_s: float) -> float:
-        overdue_s = self.irregularity_s(now_s) - BEAT_EVERY_S
-        return min(max(BEAT_EVERY_S + _PATIENCE * overdue_s, _LEAST_SILENCE_S), _MOST_SILENCE_S)
+    def _note_the_fatal_silence(self, now_s: float) -> None:
+        """It counts as the deposed leader's stall even if it was the cable's, which would else depose the next too."""
+        self.is_given_up = False
+        silent_s = min(now_s - self.alive_at_s, _LONGEST_HABIT_S)
+        self.leaders_stalls.note(silent_s, self.alive_at_s + silent_s)

@@ -32,7 +32,7 @@ class Opening(Struct, frozen=True):
     """What a mirror begins with."""
 
     links: tuple[SameTalker, ...] = ()
-    irregularity_s: float = 0.0  # of the last leader's beats, as this one heard them. See `Pulse`.
+    stalls: tuple[tuple[float, float], ...] = ()  # from and until when the last leader, now the twin, stood still
 
 
 class Report(Struct, frozen=True, tag=1, omit_defaults=True):
@@ -52,6 +52,7 @@ class Report(Struct, frozen=True, tag=1, omit_defaults=True):
     leased_until: float = 0.0
     radio_at: float = 0.0  # when it last heard anything on the radio
     in_touch_at: float = 0.0  # when it last heard most senders, and its keepers heard it
+    lacks_a_proxy: bool = False  # none has been in touch with it for some seconds
     wants_sound: bool = False  # a frame is due and its radio is silent, so the twin should pass on what it hears
     nodes_listen_from_boot: bool = False  # as the lab's do
     hands_over: bool = False  # it publishes nothing more

@@ -25,6 +25,20 @@ def draw(seed: int) -> Schedule:
     return replace(brief, faults=tuple(faults), standby_gateway=True, splits_cut_the_wire=random.random() < 0.5)
 
 
+def draw_with_stalls(seed: int) -> Schedule:
+    """Returns such a schedule in which the leader, its twin or both also keep stalling, around one of the faults."""
+    random, plain = Random(f"stalls {seed}"), draw(seed)
+    stalls = []
+    for target in random.choice((["gateway"], ["standby"], ["gateway", "standby"])):
+        at_s = max(random.choice(plain.faults).at_s - random.uniform(0, 3), _PAIRED_S)
+        mean_s, until_s = random.choice((0.025, 0.06, 0.15)), at_s + random.uniform(1, 6)
+        while at_s < until_s:
+            for_s = 0.005 + random.expovariate(1 / mean_s)
+            stalls.append(ScheduledFault(at_s, Fault(at_s, "pause", target, for_s=for_s)))
+            at_s += for_s + random.expovariate(1 / (2 * mean_s))
+    return replace(plain, faults=(*plain.faults, *stalls))
+
+
 def _draw_fault(random: Random, at_s: float, nodes: int) -> Fault:
     for_s, one_way = random.choice((0.1, 0.4, 2, 5)) * random.uniform(0.3, 1), random.random() < 0.3
     disk = random.choice(_DISKS)
