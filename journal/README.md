@@ -141,6 +141,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [false-takeovers.md](false-takeovers.md) | A twin calls the roll before it takes over, and a leader's beats need no interpreter. |
 | [two-versions.md](two-versions.md) | A station hears the protocol's versions next to its own, and negotiates nothing. |
 | [no-better.md](no-better.md) | A twin weighs each fault of its leader against its own radio, cable and stalls. |
+| [who-leads.md](who-leads.md) | Only a twin's own stalls lengthen its wait, and a leader loses the room for late frames that its twin would not make. |
 | [writing-early.md](writing-early.md) | In a jam nodes write their sound sooner. Writing always would double what a spare costs. |
 | [breaking-the-mirror.md](breaking-the-mirror.md) | What a tester did to the mirror, the splice and the two paths on real processes, and what that found. |
 | [breaking-the-roll-call.md](breaking-the-roll-call.md) | What a tester did to the roll call, the native beats, an old node and the priorities for a crowd. |

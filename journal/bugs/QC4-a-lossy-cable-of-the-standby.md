@@ -1,6 +1,6 @@
 # QC4: A standby's lossy cable makes the two gateways change places again and again
 
-State: open
+State: partly fixed
 
 Found by: a tester of the core.
 
@@ -8,6 +8,9 @@ Found by: a tester of the core.
 
 **Cause.** Beats go by TCP, so a retransmission is a silence. The twin asks a proxy whether its own cable works, and a lossy cable lets most pings pass. `Pulse` measures irregularity by the times of sending, which loss leaves even, so the patience never grows.
 
-**What would mend it.** No fix has been tried. Counting late arrivals would cover one retransmission, of 0.2 s, but not two, and would slow a true takeover whenever the twin itself reads late. The better rule is to depose a leader that is heard on the radio only if it, or a proxy, says that it serves nobody. That needs a new word, and new measurements of the takeover from an unplugged leader.
+**Fix.** A beat that comes late counts as [the twin's own stall](../who-leads.md), and so lengthens its wait. A leader that was deposed while the cable held its words up is told so, and bears with as much.
 
-**Test.** `tests/gateway/test_twins_that_would_do_no_better.py::test_a_lossy_cable_of_the_twin_is_no_failure_of_the_leader`, an expected failure on virtual time.
+**Open.** The first such silence can still move the room, and the gateway with the lossy cable then keeps it. So can a word that TCP must repeat twice.
+To depose a leader that is heard on the radio only if it, or a proxy, says that it serves nobody would end that. It needs a new word, and was not tried.
+
+**Test.** `tests/gateway/test_twins_that_would_do_no_better.py::test_a_lossy_cable_of_the_twin_is_no_failure_of_the_leader`.

@@ -1,6 +1,6 @@
 # TV2: A hiccup of the leader delays the next takeover
 
-State: open
+State: fixed
 
 Also: TV3
 
@@ -11,6 +11,9 @@ In a starved room the twin did not take over at all, and the slow way did: about
 
 **Cause.** `Pulse.patience_s` is four times the leader's last stall, and a starved room triples that, to as much as 1.125 s. But `Succession.is_current` ends after 0.5 s, so a longer patience turns the twin off.
 
-**Left to try.** That of [TV4](TV4-a-late-leader-keeps-the-room.md). And every wait must end before `_CURRENT_S` does: with a cap of 0.42 s, none of four takeovers went the slow way.
+**Fix.** [Only the twin's own stalls lengthen its wait](../who-leads.md), and never beyond 375 ms. A twin that keeps dozing through a silence no longer begins the whole wait anew each time.
+It looks for 30 ms more after each sleep, and stops doing so at 0.45 s.
 
-**Test.** Two expected failures: `tests/gateway/test_open_bugs_of_twins.py::test_hiccups_of_the_leader_do_not_make_the_next_takeover_late` and `tests/gateway/test_open_bugs_of_twins.py::test_in_a_starved_room_it_is_still_the_twin_that_takes_over`.
+**Cost.** A twin that stalls itself still waits for up to 375 ms. If it sleeps through the rest of its half second, the slow way takes over.
+
+**Test.** `tests/gateway/test_who_leads.py::test_hiccups_of_the_leader_do_not_make_the_next_takeover_late`, and the three after it.

@@ -1,6 +1,6 @@
 # TV4: A leader that keeps stalling keeps the room
 
-State: open
+State: fixed
 
 Also: KU26, VE1
 
@@ -11,6 +11,9 @@ In the venue, three rooms whose gateway was on a slow machine had 1.8 to 8.8% la
 
 **Cause.** No verdict looks at late frames. And each stall that the leader survives protects it: `Pulse.patience_s` becomes four times that stall. Who leads at the start is a lottery.
 
-**Left to try.** The room belongs to the gateway that would make fewer frames late. Take the twin's patience from its own stalls alone. A prototype of that took over after 1 s, and none of 1,258 frames was late. It changes ids more often, and was not tried with two gateways that both stall.
+**Fix.** [The two gateways' stalls are weighed against each other](../who-leads.md). A well twin replaces a leader at the first stall that would make a frame late.
+A leader whose beats go on while its loop is starved (KU26) is replaced for its late frames, after about ten seconds. The start is still a lottery, which these rules then put right.
 
-**Test.** `tests/gateway/test_open_bugs_of_twins.py::test_a_leader_that_stalls_for_a_third_of_the_time_loses_the_room` is an expected failure.
+**Cost.** A load that goes with the lead and makes a tenth of the frames late now moves the room, for nothing, once in ten minutes.
+
+**Test.** `tests/gateway/test_who_leads.py::test_a_leader_that_stalls_for_a_third_of_the_time_loses_the_room` and the two after it, and `tests/gateway/test_late_leaders.py`.

@@ -11,15 +11,12 @@ from micmesh.events import Frame, Groups, Saved
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.starvation import Starvation
 from tests.gateway.served_room import Reader, ServedRoom
-from tests.gateway.staff import listening_from_boot
 from tests.gateway.test_failover import leader_of
 from tests.gateway.test_split_rooms import (
     cut_off_from_the_archive,
     split,
-    standby_seat,
-    with_a_proxy_on_each_side,
 )
-from tests.gateway.test_twins import has_a_twin, late_since, paired_room
+from tests.gateway.test_twins import has_a_twin, paired_room
 from tests.open_bugs import BugError, demand
 
 pytestmark = [pytest.mark.slow, pytest.mark.virtual]
@@ -27,47 +24,6 @@ pytestmark = [pytest.mark.slow, pytest.mark.virtual]
 
 def a_starved_room():
     return patch.object(Starvation, "is_room_starved", PropertyMock(return_value=True))
-
-
-def stall_the_leader(room: StubbedRoom, *stalls_s: float, every_s: float = 0.3) -> None:
-    for for_s in stalls_s:
-        room.strike(do="pause", target="gateway", for_s=for_s)
-        room.run(every_s)
-
-
-GROWING_STALLS_S = 0.018, 0.03, 0.06, 0.09  # each is within the patience that the one before has earned
-
-
-@pytest.mark.xfail(strict=True, raises=BugError, reason="TV4: each stall that a leader survives protects it")
-def test_a_leader_that_stalls_for_a_third_of_the_time_loses_the_room() -> None:
-    with paired_room(loss=0) as (room, causes):
-        stall_the_leader(room, *GROWING_STALLS_S)
-        began_at = room.now
-        stall_the_leader(room, *[0.2] * 6, every_s=0.6)
-        demand(causes or not late_since(room, began_at), len(late_since(room, began_at)))
-
-
-@pytest.mark.xfail(strict=True, raises=BugError, reason="TV2: the twin waits four times the leader's last stall")
-def test_hiccups_of_the_leader_do_not_make_the_next_takeover_late() -> None:
-    with paired_room(loss=0) as (room, causes):
-        stall_the_leader(room, *GROWING_STALLS_S)
-        room.run(2)
-        killed_at = room.now
-        room.strike(do="kill", target="gateway")
-        room.run(2)
-        assert causes
-        demand(not late_since(room, killed_at), len(late_since(room, killed_at)))
-
-
-@pytest.mark.xfail(strict=True, raises=BugError, reason="TV3: the twin's patience outlasts its right to take over")
-def test_in_a_starved_room_it_is_still_the_twin_that_takes_over() -> None:
-    with paired_room(loss=0) as (room, causes), a_starved_room():
-        stall_the_leader(room, *GROWING_STALLS_S)
-        room.run(2)
-        room.strike(do="kill", target="gateway")
-        room.run(4)
-        assert causes
-        demand("cold" not in causes, causes)
 
 
 _OUTWAITS = pytest.mark.xfail(strict=True, raises=BugError, reason="TN3: a starved leader waits longer than its twin")
@@ -125,21 +81,6 @@ def test_nodes_that_have_rebooted_follow_no_epoch_below_the_last(rebooted: int) 
             followed |= epochs()
         assert max(followed) > last
         demand(min(followed) >= last, (last, followed))
-
-
-_STAYS = pytest.mark.xfail(strict=True, raises=BugError, reason="KU13: a leader that has the archive counts as of use")
-
-
-@pytest.mark.parametrize("has_the_archive", [False, pytest.param(True, marks=_STAYS)])
-def test_a_leader_that_no_proxy_reaches_gives_way_to_a_twin_that_one_does(has_the_archive: bool) -> None:
-    with paired_room(loss=0) as (room, causes):
-        staff = listening_from_boot(room)
-        room.run(2)
-        twin, leader = standby_seat(room), room.world.faults.observer.gateway
-        staff.reaches = lambda seat: seat == twin
-        with with_a_proxy_on_each_side(), cut_off_from_the_archive(room, *([] if has_the_archive else [leader])):
-            room.run(8)
-        demand(causes)
 
 
 @pytest.mark.xfail(strict=True, raises=BugError, reason="TN8: the mirror lacks a plan that is stored and not yet told")

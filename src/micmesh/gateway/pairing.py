@@ -56,12 +56,17 @@ class Pairing:
         self._announced: ReplicaSet | None = None  # the last that it has reported
         self._past = PastSource()
         self._wanted_sound = False
+        self._found_late_at_s: float | None = None  # the leader that it replaced
         self._spoke_at_s = self._looked_at_s = self._settled_at_s = self._twin_ready_at_s = -math.inf
 
     @property
     def beats(self) -> bool:
         """Whether the host is to send a `Beat` every `BEAT_EVERY_S`."""
         return self._source is not None and self._leader is not None and not self._leader.is_replaced
+
+    @property
+    def _oversleep_s(self) -> float:
+        return self._context.plans.starvation.oversleeps.worst_s
 
     def has_a_ready_twin(self, now_s: float) -> bool:
         return self._is_connected and now_s < self._twin_ready_at_s + _READY_FOR_S
@@ -108,10 +113,11 @@ class Pairing:
             return False
         if word.opening:
             self.mirror = Mirror(word, now_s)
-            self.succession.own_up(word.opening.stalls)
+            self.succession.own_up(word.opening)
         if self.mirror is None:
             return False
         self.mirror.take(word)
+        self.mirror.lateness.take(word, self._oversleep_s)
         if word.opening:
             self._standing.note(word.opening.links)
         self._standing.note(word.events)
@@ -136,6 +142,7 @@ class Pairing:
             return None
         cause = verdict(self.succession.evidence(self.mirror, now_s))
         self._pulse.is_given_up = cause in (Cause.SILENT, Cause.UNPLUGGED)
+        self._found_late_at_s = now_s if cause is Cause.LATE else None
         return cause
 
     @property
@@ -216,6 +223,7 @@ class Pairing:
             radio_at=self._radio_at_s,
             in_touch_at=min(hears_most_at + SLOT_S, heard_by_keepers_at),
             lacks_a_proxy=not self._context.listening.hears_the_proxy(now_s),
+            oversleep_s=self._oversleep_s,
             wants_sound=wants_sound,
             nodes_listen_from_boot=self._context.listening.nodes_listen_from_boot,
             hands_over=self.hands_over,
@@ -225,7 +233,8 @@ class Pairing:
         """Returns it with the events, which then begin with the plan in force."""
         links = (link for link in self._standing.links if link not in events)
         groups = self._standing.groups
-        opening = Opening(tuple(links), tuple(reversed(self._pulse.leaders_stalls.since(now_s - MEMORY_S))))
+        stalls = reversed(self._pulse.leaders_stalls.since(now_s - MEMORY_S))
+        opening = Opening(tuple(links), tuple(stalls), self._found_late_at_s)
         return opening, [groups, *events] if groups and groups not in events else events
 
 

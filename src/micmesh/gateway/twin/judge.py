@@ -8,6 +8,7 @@ its own cable, a lost radio against its own radio, a stall against its own stall
 from enum import StrEnum
 from typing import NamedTuple
 
+from micmesh.protocol.starvation import LATE_S
 from micmesh.protocol.timing import DEADLINE_S
 
 TAKEOVER_S = 0.05  # from the verdict until a client has the twin's first frame
@@ -19,6 +20,8 @@ _CUT_OFF_S = 0.25  # longer than an ordinary spell of loss
 _SPELLS = 3.0  # or so many times the twin's own worst: on a radio that fails both, it would do no better
 _AS_LONG = 1.2  # two stalls that differ by less are alike
 _WORSE_BY_SHARE, _WORSE_BY_FACTOR = 0.15, 3.0  # two like machines do not differ by both, even for two seconds
+_MOST_LATE_SHARE = 0.1  # of a leader's frames
+_SLOWER_BY_FACTOR = 4.0  # on one crowded machine a leader, which has more to do, is woken up to three times as late
 
 
 class Cause(StrEnum):
@@ -28,6 +31,7 @@ class Cause(StrEnum):
     UNPLUGGED = "unplugged"  # it is silent only on the wire. So it may go on, and keeps its lease.
     CUT_OFF = "cut off"
     UNREACHED = "unreached"
+    LATE = "late"
     OF_NO_USE = "of no use"
 
 
@@ -35,6 +39,9 @@ class Form(NamedTuple):
     """How well each gateway has lately kept time."""
 
     leaders_lost_share: float = 0.0  # of the last seconds
+    leaders_late_share: float = 0.0  # of its frames
+    leaders_oversleep_s: float = 0.0
+    own_oversleep_s: float = 0.0
     own_lost_share: float = 0.0
     own_jitter_s: float = 0.0  # its longest delay that was no stall
     own_stalls_s: float = 0.0  # their sum, in which the latest weigh more
@@ -46,6 +53,12 @@ class Form(NamedTuple):
     def is_leader_worse(self) -> bool:
         bearable_share = _WORSE_BY_SHARE + _WORSE_BY_FACTOR * self.own_lost_share
         return self.leaders_lost_share > bearable_share and not self.stall_as_leader_s
+
+    @property
+    def is_leader_late(self) -> bool:
+        """Returns whether frames are late, and the leader's own slowness explains it."""
+        is_slower = self.leaders_oversleep_s > max(LATE_S, _SLOWER_BY_FACTOR * self.own_oversleep_s)
+        return is_slower and self.leaders_late_share > _MOST_LATE_SHARE
 
     @property
     def allowance_s(self) -> float:
@@ -81,10 +94,13 @@ class Evidence(NamedTuple):
     is_off_the_air: bool = False  # for long, and still after the twin's own radio was shown to work
     is_cut_off: bool = False  # from the nodes, either way, for longer than `bearable_cut_s`
     is_unreached: bool = False  # by any proxy, for seconds in which one reached the twin
+    stays_late: bool = False  # `Form.is_leader_late` has held for seconds
     is_of_no_use: bool = False  # as `LeaderWatch` finds
     # Of the twin.
     hears_most: bool = False  # of the nodes, lately
     is_heard: bool = False  # by nodes, lately
+    has_the_proxy: bool = False  # unless the leader has none either
+    was_late: bool = False  # when it led, not long ago. The load may go with the lead.
     has_the_room: bool = False  # a roll call in the silence was answered, and it has heard most nodes since
     is_plugged_in: bool = False  # a proxy answered promptly in the silence
     is_in_touch: bool = False  # a node answered it, and the leader was still cut off a while later
@@ -101,6 +117,9 @@ def verdict(evidence: Evidence) -> Cause | None:
     is_the_leaders_silence = evidence.is_plugged_in or evidence.is_off_the_air
     if evidence.is_silent and evidence.has_the_room and is_the_leaders_silence:
         return Cause.UNPLUGGED if evidence.is_on_the_air else Cause.SILENT
-    if evidence.is_unreached and evidence.hears_most and evidence.is_heard:
+    could_serve = evidence.hears_most and evidence.is_heard and evidence.has_the_proxy
+    if evidence.is_unreached and could_serve:
         return Cause.UNREACHED
+    if evidence.stays_late and could_serve and not evidence.was_late:
+        return Cause.LATE
     return Cause.OF_NO_USE if evidence.is_of_no_use else None

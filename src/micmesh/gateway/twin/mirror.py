@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from micmesh.archive.summary import Summary
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Saved
+from micmesh.gateway.twin.lateness import Lateness
 from micmesh.gateway.twin.words import Report
 from micmesh.protocol.messages import FrameRecord, Frontier, ReplicaSet
 
@@ -21,6 +22,7 @@ class Mirror:
         self.since_s = now_s
         self.awake_at = first.at  # the leader's loop has not stalled since then
         self.announcement: ReplicaSet | None = None  # the last
+        self.lateness = Lateness()
         self.past = Summary()  # of the archive
         self.unsaved: dict[tuple[str, int], FrameRecord] = {}  # the oldest first
 

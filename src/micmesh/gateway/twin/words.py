@@ -33,6 +33,7 @@ class Opening(Struct, frozen=True):
 
     links: tuple[SameTalker, ...] = ()
     stalls: tuple[tuple[float, float], ...] = ()  # from and until when the last leader, now the twin, stood still
+    was_late_at: float | None = None  # when that one was replaced for its late frames
 
 
 class Report(Struct, frozen=True, tag=1, omit_defaults=True):
@@ -53,6 +54,7 @@ class Report(Struct, frozen=True, tag=1, omit_defaults=True):
     radio_at: float = 0.0  # when it last heard anything on the radio
     in_touch_at: float = 0.0  # when it last heard most senders, and its keepers heard it
     lacks_a_proxy: bool = False  # none has been in touch with it for some seconds
+    oversleep_s: float = 0.0  # how late its loop has lately been woken
     wants_sound: bool = False  # a frame is due and its radio is silent, so the twin should pass on what it hears
     nodes_listen_from_boot: bool = False  # as the lab's do
     hands_over: bool = False  # it publishes nothing more
