@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from random import Random
+from typing import Literal
 
 from micmesh.lab.emulation.faults import DiskFate
 from micmesh.lab.fuzz import schedule
@@ -11,6 +12,7 @@ from micmesh.lab.scenario import Fault
 _PAIRED_S = 2.0  # by then one gateway leads, and the other is its twin
 _DISKS: tuple[DiskFate, ...] = ("kept", "empty", "old")
 _MOMENTS: tuple[Moment, ...] = ("now", "now", "replication", "append", "plan")
+_STALLING: tuple[tuple[Literal["gateway", "standby"], ...], ...] = (("gateway",), ("standby",), ("gateway", "standby"))
 
 
 def draw(seed: int) -> Schedule:
@@ -29,7 +31,7 @@ def draw_with_stalls(seed: int) -> Schedule:
     """Returns such a schedule in which the leader, its twin or both also keep stalling, around one of the faults."""
     random, plain = Random(f"stalls {seed}"), draw(seed)
     stalls = []
-    for target in random.choice((["gateway"], ["standby"], ["gateway", "standby"])):
+    for target in random.choice(_STALLING):
         at_s = max(random.choice(plain.faults).at_s - random.uniform(0, 3), _PAIRED_S)
         mean_s, until_s = random.choice((0.025, 0.06, 0.15)), at_s + random.uniform(1, 6)
         while at_s < until_s:
