@@ -20,8 +20,9 @@ from micmesh.commands.cli import main
 from micmesh.lab.realtime.supervisor import Supervisor
 
 _FROM_S = 15
-_FREEZE_EVERY_S, _FROZEN_S = 6, 1.5
+_FREEZE_EVERY_S, _FROZEN_S = 6, 2.8
 _DEADLINE_S = 0.25
+_FIRST_WORDS_S = 1.0  # a new talker's stream has caught up so long after its first frame left
 _ROOM = '[[room]]\nname = "birch"\nrt60_s = 0.55\nat_once = 3\nstandby_gateway = true\n'
 
 Row = dict[str, Any]
@@ -64,10 +65,19 @@ def rows_of(path: Path) -> list[Row]:
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
+def without_first_words(events: list[Row]) -> list[Row]:
+    """Returns the frames, but for those with which a talker's new stream catches up. They are late in any room."""
+    successors = {event["stream"] for event in events if event["type"] == "same_talker" and event.get("takeover")}
+    frames = [event for event in events if event["type"] == "frame"]
+    firsts = (frame for frame in frames if frame["seq"] == 0 and frame["stream"] not in successors)
+    caught_up_at = {frame["stream"]: frame["emitted_at"] + _FIRST_WORDS_S for frame in firsts}
+    return [frame for frame in frames if frame["emitted_at"] > caught_up_at.get(frame["stream"], 0)]
+
+
 def print_freezes(run: Path, times_s: list[float]) -> None:
     """Ages are of the first frame that the client had from the twin."""
     started_at = json.loads((run / "run.json").read_text())["started_at"]
-    frames = [event for event in rows_of(run / "events.jsonl") if event["type"] == "frame"]
+    frames = without_first_words(rows_of(run / "events.jsonl"))
     takeovers = [note["at"] for note in rows_of(run / "notes.jsonl") if note["kind"] == "twin"]
     figures = defaultdict[str, list[int]](list)
     for struck_at in (started_at + at_s for at_s in times_s):

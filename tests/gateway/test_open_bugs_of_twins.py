@@ -107,8 +107,8 @@ def test_a_client_that_resumes_at_the_twin_gets_a_plan_whose_answer_the_leader_n
 @pytest.mark.xfail(strict=True, raises=BugError, reason="TN9: the archive's old `saved` is passed on as new")
 def test_a_new_twins_first_saved_of_a_frame_names_no_node_that_has_been_wiped() -> None:
     async def story() -> None:
-        reader = Reader(only_from=False)
-        with ServedRoom([reader], standby_gateway=True, nodes=12, talkers=1, loss=0) as room:
+        readers = [Reader(only_from=False, away_s=away_s) for away_s in (0.0, 0.05, 0.1, 0.2)]
+        with ServedRoom(readers, standby_gateway=True, nodes=12, talkers=1, loss=0) as room:
             await room.serve(3)
             with patch.object(room.gateway, "answered"):
                 await room.serve(1)
@@ -116,13 +116,14 @@ def test_a_new_twins_first_saved_of_a_frame_names_no_node_that_has_been_wiped() 
                     room.strike(do="kill", target=node, disk="empty")
                 room.strike(do="kill", target="standby", for_s=0.1)
                 await room.serve(2)
-                had = len(reader.got)
+                had = {reader: len(reader.got) for reader in readers}
                 await room.serve(3)
                 assert has_a_twin(room)
                 room.strike(do="kill", target="gateway")
             await room.serve(4)
-            reader.leave()
-        saves = [event for event in reader.got[had:] if isinstance(event, Saved)]
+            for reader in readers:
+                reader.leave()
+        saves = [event for reader in readers for event in reader.got[had[reader] :] if isinstance(event, Saved)]
         assert saves
         stale = [saved for saved in saves if wiped.intersection(saved.on)]
         demand(not stale, len(stale))

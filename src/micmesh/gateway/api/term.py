@@ -13,6 +13,7 @@ import msgspec
 from aiohttp import WSMsgType, web
 
 from micmesh.common import MALFORMED
+from micmesh.gateway.api.outlet import Outlet
 from micmesh.web.server import accept_websocket, json_response
 from micmesh.web.term_news import TermNews
 
@@ -24,7 +25,7 @@ class TermApi:
         self.on_pong: Callable[[], None] = lambda: None
         self._hear, self._give_way = hear, give_way
         self._term = 0
-        self._lines: set[web.WebSocketResponse] = set()
+        self._lines: dict[web.WebSocketResponse, Outlet] = {}
         self._pinged: set[web.WebSocketResponse] = set()  # these have yet to answer
         self._sending: set[asyncio.Task[None]] = set()
 
@@ -35,15 +36,20 @@ class TermApi:
         ]
 
     def announce(self, term: int) -> None:
-        """Call it after each step. Proxies move their clients here at once, so those must be able to resume."""
+        """It is written before this returns, so that the proxies move their clients while the gateway is at work.
+
+        Those must be able to resume by the event loop's next turn.
+        """
         if term != self._term:
             self._term = term
-            for line in self._lines:
-                self._send(line.send_str(str(term)))
+            for outlet in self._lines.values():
+                outlet.add(str(term))
+                with suppress(ConnectionError):
+                    outlet.flush()
 
     def ping(self) -> None:
         """Asks whether any proxy reaches this gateway just now. Each that does causes a call of `on_pong`."""
-        for line in self._lines - self._pinged:
+        for line in self._lines.keys() - self._pinged:
             self._pinged.add(line)
             self._send(line.ping())
 
@@ -51,12 +57,15 @@ class TermApi:
         if "Upgrade" not in request.headers:
             self._hear(TermNews.of_query(request.query))
             return json_response(self._term)
-        self._lines.add(line := await accept_websocket(request, autoping=False))
+        line = await accept_websocket(request, autoping=False)
+        if request.transport is None:
+            return line
+        self._lines[line] = Outlet(line, request.transport, request.writer)
         try:
             with suppress(ConnectionError, TimeoutError, *MALFORMED):
                 await self._converse(line)
         finally:
-            self._lines.discard(line)
+            del self._lines[line]
             self._pinged.discard(line)
         return line
 

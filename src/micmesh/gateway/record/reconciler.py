@@ -32,6 +32,8 @@ from micmesh.web.alarms import Alarm
 _RECKON_EVERY_S = 0.25
 _STORE_EVERY_S = 4.0
 _RESCUED_S = 1.0  # with nothing left to rescue, after which the archive has all that predecessors published
+_JUST_SAID_S = 0.75  # a predecessor's announcement, as a twin has it
+_READS_THE_LOG_S = 1.5  # in which a successor learns what the tracker has seen
 _NEAR_SLOTS = 3 * WINDOW_SLOTS  # of an unsettled slot: what is known of those is still needed
 _LAST_WORDS_S = 3.0  # for which a gateway that is to exit waits for news. Its successor does the rest.
 _RECOVERS_S = 30.0  # after a shortage of processor time, in which a second look comes before any new work
@@ -57,6 +59,9 @@ class Reconciler:
         self._reckon_at_s = self._store_at_s = self._progressed_at_s = self._starved_at_s = -math.inf
         self._rescued_since_s = math.inf
         self._must_exit = False
+        self._predecessors: Progress | None = (
+            None  # its last word, for as long as that knows better what nodes must write
+        )
         self._start_over(0)
 
     @property
@@ -72,7 +77,12 @@ class Reconciler:
 
     @property
     def to_write(self) -> tuple[tuple[int, int], ...]:
-        """The spans of slots that nodes must write to their disks."""
+        """The spans of slots that nodes must write to their disks.
+
+        Until it has read the coordinator's log, all recent sound seems unseen. Every node would code and write that.
+        """
+        if self._is_in_step and self._predecessors and self._predecessors.time_base == self._time_base:
+            return self._predecessors.to_write
         spans = self._work.to_write & [(0, math.inf)] if self._is_in_step else ()
         return tuple((int(first), int(stop)) for first, stop in spans)
 
@@ -111,6 +121,8 @@ class Reconciler:
         """Takes a predecessor's announcement."""
         if fact := settled.announced_in(last):
             self._inherited.append(fact)
+            if self._time_base is None:
+                self._predecessors = last
 
     def receive(self, page: Hearings) -> None:
         if self._is_in_step:
@@ -128,6 +140,9 @@ class Reconciler:
         if not time.locked or (now_s < self._reckon_at_s and self._is_in_step):
             return
         self._reckon_at_s, is_stopped = now_s + _RECKON_EVERY_S, now_s >= sound_ends_s
+        holds_s = _JUST_SAID_S + (_READS_THE_LOG_S if self._is_in_step else 0.0)
+        if self._predecessors and abs(now_s - self._predecessors.at) > holds_s:
+            self._predecessors = None
         if not self._is_in_step:
             self._time_base, self._progressed_at_s = time.time_base, now_s
             self._start_over(self._playouts.now_slot)

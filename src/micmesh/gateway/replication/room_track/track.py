@@ -8,6 +8,7 @@ the nodes' own recordings, which they keep from the first `unsaved` slot on.
 """
 
 import math
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import replace
 from typing import NamedTuple
@@ -24,7 +25,7 @@ from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import room_track_of, take_for
 from micmesh.orders.tracked import EDGE_S, LEAST_GAP_S, tracked_note
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Loudness, RoomSound, Sketches
+from micmesh.protocol.messages import Loudness, Progress, RoomSound, Sketches
 from micmesh.protocol.plan import EARLIEST_SLOT
 from micmesh.protocol.timing import SPOOL_S
 
@@ -36,6 +37,8 @@ _CLEAR_OF_THE_END_SLOTS = 3  # a frame reaches into the next slot, and a node cu
 _EDGE_SLOTS, _LEAST_GAP_SLOTS = round(EDGE_S / SLOT_S), round(LEAST_GAP_S / SLOT_S)
 _DRIFTED_SLOTS = round(30 / SLOT_S)  # the slot of an older date may change, as the clock learns its rate
 _FAR_SLOTS = round(120 / SLOT_S)  # an older slot cannot be dated until the clock knows that
+_SCORED_AT_ONCE = 100  # of a twin's sketches, so that no frame waits for them
+_JUST_BACK_S = 2.0  # a predecessor may not have announced what such a node has reopened
 _EXIT_S = 5.0  # for which a gateway that is to exit goes on. Its successor fetches the rest.
 
 
@@ -75,6 +78,8 @@ class RoomTrack:
         self._stranded = Moments()  # the part of that which a silent node may have
         self._silent_nodes: set[int] = set()
         self._has_read_the_archive = False
+        self._predecessors: Progress | None = None  # until it has read the archive
+        self._unscored = deque[Heard]()  # sketches from before it led, and those that queue behind them
         self._unordered_from_slot = math.inf  # where the sound begins, of nodes that listen from their boot
 
     @property
@@ -98,13 +103,22 @@ class RoomTrack:
         is_all = self._has_stopped and not self._pending
         return -math.inf if is_all or len(self._unstored) >= _MOST_IN_A_REQUEST else self._stored_at_s + _STORE_EVERY_S
 
+    def go_on_from(self, last: Progress, sketches: Iterable[Heard]) -> None:
+        """For a twin, with its leader's last announcement and the sketches that it has lately heard.
+
+        It then need not survey the nodes for the slots that were under way, nor for those that were given up.
+        """
+        if last.time_base == self._context.time.time_base:
+            self._predecessors, self._unscored = last, deque(sketches)
+
     def receive(self, heard: Heard) -> None:
         message = heard.message
         if self._pending is None:
             return
-        if type(message) is Sketches and message.has_sound:
-            self._has_heard_sound = True
-            self._fetcher.hear_sketches(heard.sender, message, self._now_slot)
+        if type(message) is Sketches and self._unscored:
+            self._unscored.append(heard)
+        elif type(message) is Sketches:
+            self._score(heard)
         elif type(message) is Loudness:
             self._fetcher.hear_loudness(heard.sender, message)
         elif type(message) is RoomSound and self._context.time.locked:
@@ -114,6 +128,9 @@ class RoomTrack:
     def step(self, now_s: float, closes_s: float, known: Known | None, erased: Moments) -> None:
         """The sound ends for good when the room `closes_s`. No frame may be of the Unix times that are `erased`."""
         time = self._context.time
+        if self._pending is not None:
+            for _ in range(min(len(self._unscored), _SCORED_AT_ONCE)):
+                self._score(self._unscored.popleft())
         if now_s < self._stepped_at_s + _STEP_EVERY_S or not time.locked:
             return
         self._stepped_at_s = now_s
@@ -131,6 +148,11 @@ class RoomTrack:
         self._promise()
         self._reopen_the_stranded(now_s)
         self._pending = self._pending_slots(erased)
+        if self._predecessors and self._has_read_the_archive:
+            self._pending -= self._give_up_as_it_did(self._predecessors, self._pending, now_s)
+            self._predecessors = None
+        if self._unscored:
+            return
         unobtainable = self._fetcher.step(self._pending & [self._fetchable(now_s)], self._now_slot, now_s)
         if unobtainable:
             self._give_up(unobtainable, now_s)
@@ -154,6 +176,11 @@ class RoomTrack:
         if answer.stored:
             del self._unstored[: self._in_flight]
         self._in_flight = 0
+
+    def _score(self, heard: Heard) -> None:
+        if type(heard.message) is Sketches and heard.message.has_sound:
+            self._has_heard_sound = True
+            self._fetcher.hear_sketches(heard.sender, heard.message, self._now_slot)
 
     def _take(self, node: int, slot: int, coded: bytes, now_s: float) -> None:
         if not (self._pending and slot in self._pending and self._fetcher.is_asking(node, slot)):
@@ -241,6 +268,17 @@ class RoomTrack:
         if silent and inner:
             self._stranded |= inner
             self._silent_nodes |= silent
+
+    def _give_up_as_it_did(self, last: Progress, pending: Moments, now_s: float) -> Moments:
+        """Gives up the slots that its leader needed no more, and returns them.
+
+        To need them again would make every node write the present to its disk, as it does for a gateway that is behind.
+        """
+        if not last.needed_from_slot or self._context.received.last_return_at_s > last.at - _JUST_BACK_S:
+            return Moments()
+        slots = pending & [(-math.inf, last.needed_from_slot)]
+        self._give_up(slots, now_s)
+        return slots
 
     def _reopen_the_stranded(self, now_s: float) -> None:
         """They are pending again as soon as a silent node is back, well before it lets its recording go."""
