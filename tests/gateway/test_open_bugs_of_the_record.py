@@ -99,7 +99,9 @@ def test_a_faint_detection_that_leads_into_a_new_stream_at_its_node_is_fetched()
     """As it was logged: three slots with log odds of 0.8, which end one slot before the stream begins."""
     first_word = Hearing(100, 0b111 << WINDOW_SLOTS - 3, 69, (1,), stream=0)
     stream, remarks = Mock(plan_id=7, reference=1, is_bare=True), list[Remark]()
-    add_the_uncarried(remarks, [first_word], Moments([(0, 200)]), lambda slot: [stream] if slot > 100 else [], Mock())
+    add_the_uncarried(
+        remarks, [first_word], Moments([(0, 200)]), lambda slot, _: [stream] if slot > 100 else [], Mock()
+    )
     (remark,) = remarks
     demand(remark.is_worth_a_stream(math.inf))
 

@@ -5,7 +5,7 @@ A gateway notes its own frames as it publishes them. It reads those of any other
 
 import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from micmesh.archive.exchange import Recalled
@@ -32,6 +32,7 @@ class Carried:
         self.known = Moments([(from_slot, math.inf)])  # the slots of which it knows every frame
         self._sounding = defaultdict[int, list[Carrier]](list)  # by slot
         self._active = defaultdict[int, set[int]](set)  # likewise, the plan ids
+        self._left_out = defaultdict[int, dict[int, int]](dict)  # likewise, plan ids by their tracks
 
     def note(self, plan_id: int, version: Version) -> None:
         if version.coded:
@@ -39,6 +40,14 @@ class Carried:
             self._sounding[version.slot].append(Carrier(plan_id, version.reference, is_bare))
         if _opens_the_gate(version.active_percent / 100, version.degraded):
             self._active[version.slot].add(plan_id)
+
+    def note_left_out(self, slot: int, track: int, plan_id: int) -> None:
+        """A shut purse has kept that talker's frame back, though no head has said that they were silent."""
+        self._left_out[slot][track] = plan_id
+
+    def left_out_in(self, slots: Iterable[int]) -> dict[int, int]:
+        """Returns the plan ids of the talkers who were so left out of any of those slots, by their tracks."""
+        return {track: plan_id for slot in slots for track, plan_id in self._left_out.get(slot, {}).items()}
 
     def note_recalled(self, recalled: Recalled, slot_at: Callable[[float], int]) -> None:
         """`slot_at` gives the slot of a Unix time of capture."""
@@ -62,7 +71,7 @@ class Carried:
 
     def keep_only(self, slots: Moments) -> None:
         self.known &= slots
-        for table in (self._sounding, self._active):
+        for table in (self._sounding, self._active, self._left_out):
             for slot in [slot for slot in table if slot not in slots]:
                 del table[slot]
 

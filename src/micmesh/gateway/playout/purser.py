@@ -54,6 +54,8 @@ class Purser:
         Not in a jam or a blind spell: the talker's next stream would go back through that, as a bare microphone.
         """
         self._left_out += 1
+        if group and self._unjudged:  # the record fetches whatever they have said, once a tracker has looked
+            self._context.carried.note_left_out(slot, group.track, self._plan_id)
         plans = self._context.plans
         is_due = self._left_out >= _AWAITED_SLOTS and slot % _ASK_EVERY_SLOTS == 0
         is_calm = plans.blind_from is None and not plans.congestion_level

@@ -9,7 +9,7 @@ See journal/remarks-under-a-voice.md.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from statistics import fmean
 from typing import NamedTuple
 
@@ -59,13 +59,20 @@ class Attribution:
             if count == _PROVING_DETECTIONS:
                 self._link()
 
-    def add(self, plan_id: int, remark: Remark) -> None:
-        """Takes a remark that has been given that nameless stream."""
+    def add(self, plan_id: int, remark: Remark, left_out: Mapping[int, int] | None = None) -> None:
+        """Takes a remark that has been given that nameless stream.
+
+        `left_out` has the plan ids, by track, of those whom the plans named then, but who had no frames.
+        """
         first, stop = remark.span
         ends = range(first + WINDOW_SLOTS - _OVERHANG_SLOTS, stop + _OVERHANG_SLOTS + 1)
         within = [detection for detection in self._recent if detection.slot in ends]
         tracks = [it for it in _tracks_of(remark, within) if _own_percent(remark, it, within) >= _LEAST_OWN_PERCENT]
-        if tracks and min(remark.slots) >= self._opened_slot:
+        if not tracks or min(remark.slots) < self._opened_slot:
+            return
+        if left_out and tracks[0] in left_out:
+            self.links.append((plan_id, left_out[tracks[0]]))
+        else:
             self._unlinked.append((plan_id, tracks))
             self._link()
 

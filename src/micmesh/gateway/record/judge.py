@@ -4,6 +4,7 @@ import math
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.track import WINDOW_SLOTS
+from micmesh.events import is_nameless
 from micmesh.gateway.carried import Carried, Carrier
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.playout.streams import Streams
@@ -73,14 +74,19 @@ class Judge:
                 if not self._streams.owed.free_places():
                     continue
                 plan_id = self._streams.owed.fetch_a_remark(remark.node, *remark.span, now_s)
-                self._attribution.add(plan_id, remark)
+                self._attribution.add(plan_id, remark, self._carried.left_out_in(remark.slots))
             self._remarks.remove(remark)
 
-    def _carriers_at(self, slot: int) -> list[Carrier]:
-        """A slot's sound is in two frames. A stream that waits for a silent node will have it too."""
+    def _carriers_at(self, slot: int, track: int) -> list[Carrier]:
+        """Returns the streams that may stand for speech at that track. A slot's sound is in two frames.
+
+        A stream that waits for a silent node will have it too. But a talker who was left out needs their own.
+        """
         carriers = self._carried.at(slot - 1) + self._carried.at(slot)
         for playout in self._playouts:
             first, stop = unpublished(playout)
             if first <= slot < stop:
                 carriers.append(Carrier(playout.plan_id, playout.published.reference, True))
+        if own := self._carried.left_out_in([slot]).get(track):
+            return [carrier for carrier in carriers if carrier.plan_id == own or is_nameless(str(carrier.plan_id))]
         return carriers

@@ -85,7 +85,7 @@ def add_the_uncarried(
     remarks: list[Remark],
     detections: Iterable[Hearing],
     unjudged: Moments,
-    carriers_at: Callable[[int], Collection[Carrier]],
+    carriers_at: Callable[[int, int], Collection[Carrier]],
     plan: Plan,
 ) -> None:
     """Adds to those remarks, or to new ones, the unjudged slots of each detection that no stream has carried."""
@@ -97,7 +97,9 @@ def add_the_uncarried(
                 slot
                 for slot in detection.slots
                 if slot in unjudged
-                and not any(_carries(carrier, detection, speaking, plan) for carrier in carriers_at(slot))
+                and not any(
+                    _carries(carrier, detection, speaking, plan) for carrier in carriers_at(slot, detection.track)
+                )
             ]
             if slots:
                 _remark_for(detection, slots, remarks).add(detection, slots)
