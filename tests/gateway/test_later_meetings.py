@@ -129,3 +129,15 @@ def test_a_talkers_stream_does_not_wait_for_microphones_that_have_all_said_farew
         switch_off(room, range(3, 6), says_farewell=True)
         room.run(6)
         room.close_and_save(within_s=15)
+
+
+def test_the_room_track_is_fetched_from_the_one_node_that_is_left() -> None:
+    """Repeats to that lone keeper took all the air, so nothing was fetched or searched."""
+    with TrackedRoom(nodes=6, talkers=1) as room:
+        room.run(8)
+        switch_off(room, range(1, 6), says_farewell=True)
+        room.run(6)
+        room.staff.close()
+        closed_s = room.world.now_s
+        room.run(10)
+        assert not Moments([(4, closed_s - 1)]) - spans_of(room.served())
