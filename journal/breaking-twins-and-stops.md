@@ -23,7 +23,7 @@ A first run shared its cores with the rendering of rooms. It was starved, and mo
 It was stopped when idle, 0.8 s after a mute, after a mute that its frozen gateway had missed, with a frozen node, and with every card unplugged. Each stop took at most 1.2 s.
 No export had speech from after a mute, and the idle stop wrote no sound. A meeting with 20 s of silence raised no alarm, and nor did a muted one.
 
-One stop on a full disk was repeated, since an export had once named frames as damaged after it. This one named none, and had all the speech. It named a gap for the time in which the host was off. That lead is not explained.
+One stop on a full disk was repeated, since an export had once named frames as damaged after it. This one named none, and had all the speech. It named a gap for the time in which the host was off. That lead was later traced: [FD1](bugs/FD1-unsaved-frames-were-called-damaged.md).
 
 ## `separate`
 

@@ -15,7 +15,7 @@ A lead is a suspicion that was not shown twice. Unless it says otherwise, it com
 - While stores are unread, `archive export` may be `whole`, and `delete` may miss their takes. Both now say so ([QO3](bugs/QO3-retain-before-the-store-was-read.md)).
 - The reconciler's `frames_lost` raises no counter, and `deploy/alerts.yml` goes only by the counter.
 - `archive export` has no handler for SIGTERM, so it may leave raw sound in a hidden folder.
-- The alarm that segments were damaged on every server seems never to clear (`Scrubber.lost`).
+- The alarm that segments were damaged on every server seems never to clear (`Scrubber.lost`). That was so: [AL1](bugs/AL1-the-alarm-of-a-loss-never-ended.md).
 
 **Not run:** a whole venue under TLS with renewals and faults, and upgrades.
 
