@@ -2,6 +2,7 @@
 
 import math
 
+from micmesh.protocol.air_meter import AirMeter
 from micmesh.protocol.retransmit import RttEstimator
 
 _CEILING_KBPS = 3400  # of all traffic together
@@ -19,6 +20,7 @@ _BYTES_PER_KBIT = 125
 class RepairBudget:
     def __init__(self) -> None:
         self.rtt = RttEstimator()
+        self.meter = AirMeter()
         self.is_short = False  # repairs have been using all that they may
         self.live_kbps = 0.0  # all traffic but repairs
         self._latest_kbps = 0.0  # its last measure: a rise is believed at once
@@ -37,7 +39,7 @@ class RepairBudget:
     @property
     def free_at_s(self) -> float:
         """When the next repair may go."""
-        return self._free_at_s - _BURST_BYTES / self._bytes_per_s
+        return max(self._free_at_s - _BURST_BYTES / self._bytes_per_s, self.meter.free_at_s)
 
     @property
     def is_jammed(self) -> bool:

@@ -32,6 +32,7 @@ class PlanFollower:
         self.gateway_heard_at_s: float | None = None  # when a gateway did, if one ever has
         self.attended_s = 0.0  # for how long, in all, gateways have been heard
         self.congestion_level = 0
+        self._is_air_short = False
         self.starvation = Starvation()
         self.standing = standing or Standing()
         self.blind_from: int | None = None  # see `Heartbeat`
@@ -46,7 +47,7 @@ class PlanFollower:
     @property
     def has_spare_air(self) -> bool:
         """Whether there is air for what only hedges against loss or lateness, such as a frame's second copy."""
-        return not self.congestion_level
+        return not (self.congestion_level or self._is_air_short)
 
     @property
     def remembered(self) -> Sequence[Plan]:
@@ -91,6 +92,7 @@ class PlanFollower:
         """Takes a heartbeat unquestioned, as a coordinator takes its own."""
         self._append(beat.plan)
         self.following, self.congestion_level = beat.following, beat.congestion_level
+        self._is_air_short = beat.is_air_short
         self._most_following[beat.plan.epoch] = max(beat.following, self._most_following.get(beat.plan.epoch, 0))
         self.heard_at_s, self.blind_from = max(self.heard_at_s, at_s), beat.blind_from
         self.starvation.hear(beat.shortage, beat.slack_ms / 1000, at_s)

@@ -4,6 +4,7 @@ import math
 from functools import lru_cache
 
 from micmesh.protocol.messages import (
+    AirShortage,
     Archived,
     ClearWanted,
     Copied,
@@ -29,6 +30,7 @@ from micmesh.protocol.messages.checkup import Checkup
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 
 GATEWAY_ONLY = (
+    AirShortage,
     Archived,
     Checkup,
     Copied,

@@ -1,0 +1,107 @@
+"""Measures all that a room offers to its radio, as it happens, and holds that under the 4 Mbps that a room may take.
+
+A gateway hears nine tenths of the air, and the nodes report the rest. As the air fills, what is worth least gives way
+first: hedges, then repairs that can wait, and then the senders' rates, a level at a time. See journal/air-ceiling.md.
+"""
+
+import math
+from bisect import bisect
+from collections import defaultdict
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import AirShortage, Sketches
+from micmesh.protocol.send_schedule import BATCH_SLOTS, STARVED_BATCHES
+from micmesh.protocol.station import HEADER_BYTES
+
+_PERIOD_S = SLOT_S / 4
+_BATCH_PERIODS = 4 * BATCH_SLOTS  # live traffic repeats itself after so many
+_WINDOW_PERIODS = 2 * _BATCH_PERIODS  # a second is two of these, and what overshoots while the room is being told
+_TIGHT_KBPS, _LOOSE_KBPS = 3400, 3000  # in the window. Hedges stop at the first, and take less than the difference.
+_LOOSE_FOR_S = 1.0
+_FULL_KBPS = 3500  # in the window, or in its last batch: repairs wait
+_LONGEST_WAIT_S = 1.0  # and then live traffic makes room for them
+_LEVELS_KBPS = (3600, 3720, 3840)  # in the window, from which each congestion level is asked for
+_TELL_EVERY_S, _URGE_EVERY_S = 0.25, 0.04  # a report may be lost
+_LONGEST_REPORT_S = 1.5 * STARVED_BATCHES * BATCH_SLOTS * SLOT_S
+_UNHEARD_PERIODS = 3 * _BATCH_PERIODS  # with a shorter memory, one spell of loss would look like a burst
+_MOST_UNHEARD_KBPS = 400  # more than a coordinator sends. One false report must not silence the room.
+_BYTES_PER_KBIT = 125
+
+
+class AirMeter:
+    def __init__(self) -> None:
+        self.kbps = 0.0  # over the last window
+        self.is_full = False
+        self.free_at_s = -math.inf  # no repair may go sooner
+        self._bytes = defaultdict[int, int](int)  # by period
+        self._heard_bytes = defaultdict[int, int](int)  # by node, since its last report
+        self._unheard: dict[int, tuple[float, float]] = {}  # by node: when it last reported, and the kbps not heard
+        self._unheard_kbps = self._usual_unheard_kbps = 0.0  # of all of them: by their last reports, and smoothed
+        self._sent_bytes = 0
+        self._period = 0
+        self._had_room_at_s = math.inf
+        self._tight_until_s = -math.inf
+        self._told_at_s, self._told_level = -math.inf, 0
+
+    def hear(self, heard: Heard, size: int) -> None:
+        """`size` is of its datagram."""
+        if type(heard.message) is Sketches:
+            self._note_a_report(heard.sender, heard.message.sent_kbps, heard.at_s)
+        self._bytes[int(heard.at_s / _PERIOD_S)] += size + HEADER_BYTES
+        self._heard_bytes[heard.sender] += size + HEADER_BYTES
+
+    def measure(self, sent_bytes: int, now_s: float) -> None:
+        """`sent_bytes` is all that this gateway has ever sent."""
+        period = int(now_s / _PERIOD_S)
+        self._bytes[period] += sent_bytes - self._sent_bytes
+        self._sent_bytes = sent_bytes
+        if period == self._period:
+            return
+        if period // _BATCH_PERIODS != self._period // _BATCH_PERIODS:
+            self._forget_the_silent(now_s)
+        weight = min(abs(period - self._period) / _UNHEARD_PERIODS, 1)
+        self._usual_unheard_kbps += weight * (self._unheard_kbps - self._usual_unheard_kbps)
+        self._period = period
+        for old in [each for each in self._bytes if not period - _WINDOW_PERIODS <= each <= period]:
+            del self._bytes[old]
+        self.kbps = self._kbps_in(_WINDOW_PERIODS)
+        self.is_full = max(self.kbps, self._kbps_in(_BATCH_PERIODS)) > _FULL_KBPS
+        if self.is_full:
+            self.free_at_s = now_s + _PERIOD_S
+        else:
+            self._had_room_at_s = now_s
+        if self.kbps > (_LOOSE_KBPS if now_s < self._tight_until_s else _TIGHT_KBPS):
+            self._tight_until_s = now_s + _LOOSE_FOR_S
+
+    def take_shortage(self, level: int, now_s: float) -> AirShortage | None:
+        """Returns what the coordinator is now to be told, if anything. The room is at that congestion level."""
+        if now_s >= self._tight_until_s:
+            return None
+        needed = bisect(_LEVELS_KBPS, self.kbps)
+        if now_s > self._had_room_at_s + _LONGEST_WAIT_S:
+            needed = max(needed, 1)
+        every_s = _URGE_EVERY_S if needed > level else _TELL_EVERY_S
+        if needed <= max(self._told_level, level) and now_s < self._told_at_s + every_s:
+            return None
+        self._told_at_s, self._told_level = now_s, needed
+        return AirShortage(needed, self.is_full)
+
+    def _kbps_in(self, periods: int) -> float:
+        """Returns the mean of so many whole periods, up to the present one."""
+        size = sum(self._bytes.get(each, 0) for each in range(self._period - periods, self._period))
+        return size / _BYTES_PER_KBIT / (periods * _PERIOD_S) + self._usual_unheard_kbps
+
+    def _note_a_report(self, node: int, sent_kbps: int, at_s: float) -> None:
+        """What a node has sent to other nodes, or was lost on the way, is taken to go on until its next report."""
+        last_at_s, last_kbps = self._unheard.get(node, (-math.inf, 0.0))
+        heard_bytes, span_s = self._heard_bytes.pop(node, 0), at_s - last_at_s
+        kbps = 0.0
+        if 2 * SLOT_S < span_s < _LONGEST_REPORT_S:
+            kbps = min(sent_kbps - heard_bytes / _BYTES_PER_KBIT / span_s, _MOST_UNHEARD_KBPS)
+        self._unheard[node] = at_s, kbps
+        self._unheard_kbps += kbps - last_kbps
+
+    def _forget_the_silent(self, now_s: float) -> None:
+        self._unheard = {node: last for node, last in self._unheard.items() if now_s < last[0] + _LONGEST_REPORT_S}
+        self._unheard_kbps = sum(kbps for _, kbps in self._unheard.values())
