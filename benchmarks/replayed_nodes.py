@@ -2,10 +2,14 @@
 
     python benchmarks/replayed_nodes.py record TAPES scenarios/meeting.toml --out runs/a [options of `micmesh run`]
     python benchmarks/replayed_nodes.py replay TAPES/spare-1.tape TAPES/member-10.tape ...
+    python benchmarks/replayed_nodes.py warm TAPES/head-27.tape ...
 
 Each tape is replayed by a process of its own, which sleeps between steps as a node does. Only the steps are timed, and
 not the devices. Two versions that replay the same tapes at once meet the same host, and the digest shows whether they
 do the same. The scenario must have one room and no reboot. Tapes are pickles, so replay only your own.
+
+`warm` does not sleep, and so shows what the same code takes when its data is in the caches. A head's steps that filter
+are counted apart, since a frame waits for them.
 """
 
 import gc
@@ -17,6 +21,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -77,7 +82,7 @@ def record(folder: Path, words: Sequence[str]) -> None:
         (folder / f"{tape.roles.most_common(1)[0][0]}-{tape.me}.tape").write_bytes(pickle.dumps(tape))
 
 
-def replay(path: Path) -> tuple[dict[str, float], bytes]:
+def replay(path: Path, sleeps: bool) -> tuple[dict[str, float], bytes]:
     """Returns the figures of a second, and a digest of what the node sent and stored."""
     tape: Tape = pickle.loads(path.read_bytes())
     random, totals, digest = Random(), defaultdict[str, float](float), hashlib.sha256()
@@ -86,9 +91,10 @@ def replay(path: Path) -> tuple[dict[str, float], bytes]:
     routine: Routine | None = None
     from_s, began_s = tape.steps[0][0] + _FROM_S, None
     for now_s, pickled in tape.steps:
-        if now_s > from_s:
+        if now_s > from_s and sleeps:
             began_s = began_s or time.monotonic() + _LEAST_WAIT_S + Random().random()
             time.sleep(max(began_s + (now_s - from_s) / _SPEED - time.monotonic(), 0))
+        filtered_slot = node._head and node._head._pushed_slot
         inputs, way, cpu_s = pickle.loads(pickled), "routine", time.thread_time()
         effects = routine.step(now_s, inputs) if routine and Arrival not in map(type, inputs) else None
         if effects is None:
@@ -96,6 +102,8 @@ def replay(path: Path) -> tuple[dict[str, float], bytes]:
                 routine.close()
             effects, way = node.step(now_s, inputs), "Python"
             routine = node.lend_routine(node.wake_at_s)
+            if node._head and node._head._pushed_slot != filtered_slot:
+                way = "filtering"
         if now_s > from_s:
             totals[f"ms in {way}"] += 1000 * (time.thread_time() - cpu_s)
             totals[f"steps in {way}"] += 1
@@ -104,10 +112,10 @@ def replay(path: Path) -> tuple[dict[str, float], bytes]:
     return {name: total / (tape.steps[-1][0] - from_s) for name, total in totals.items()}, digest.digest()
 
 
-def replay_all(paths: Sequence[Path]) -> None:
+def replay_all(paths: Sequence[Path], sleeps: bool) -> None:
     gc.freeze()  # as the lab's fork server does
     with multiprocessing.get_context("fork").Pool(len(paths)) as pool:
-        results = dict(zip(paths, pool.map(replay, paths, chunksize=1), strict=True))
+        results = dict(zip(paths, pool.map(partial(replay, sleeps=sleeps), paths, chunksize=1), strict=True))
     for role in sorted({path.name.partition("-")[0] for path in paths}):
         figures, digests = zip(*(results[path] for path in paths if path.name.startswith(role)), strict=True)
         means = {name: sum(it.get(name, 0) for it in figures) / len(figures) for name in sorted(figures[0])}
@@ -119,4 +127,4 @@ if __name__ == "__main__":
     if sys.argv[1] == "record":
         record(Path(sys.argv[2]), sys.argv[3:])
     else:
-        replay_all([*map(Path, sys.argv[2:])])
+        replay_all([*map(Path, sys.argv[2:])], sleeps=sys.argv[1] != "warm")

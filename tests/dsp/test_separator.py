@@ -335,3 +335,12 @@ def test_an_estimate_says_for_half_a_second_that_the_tracker_heard_its_place_unl
 
     tracked = [slot for slot, it in enumerate(run(room().mics[:, :70], meddle=hear), 1) if it.is_tracked]
     assert tracked == [*range(20, 27)]
+
+
+def test_a_new_talker_does_not_make_a_head_move_what_it_knows_of_the_others() -> None:
+    separator = Separator()
+    separator.arrange(channels(24), references(1), [100])
+    first = [band.scms for band in separator.filter.model.bands]
+    for talkers in range(2, 12):  # any more would widen the high band
+        separator.arrange(channels(24), references(talkers), [100])
+    assert all(band.scms is scms for band, scms in zip(separator.filter.model.bands, first, strict=True))

@@ -102,13 +102,13 @@ class Guard:
     def _at_the_reference(self, estimate: Estimate, verdict: Verdict) -> GuardDecision:
         reference, outlook, option = estimate.reference, estimate.outlook, verdict.option
         assert reference is not None
-        power = float(reference.dot(reference)) / BLOCK
+        power = _mean_square(reference)
         self._note_the_floor(reference, power)
         before, self._ended_with = self._ended_with, option
         errors = np.full(PASSTHROUGH + 1, self._floor.rms**2) if outlook is None else np.exp(outlook.log_errors) * power
         ringing_power = self._ringing_power
         # All that the filter took away may have been the talker, whatever the network foretold.
-        removed_power = float(np.square(reference - estimate.voice).mean()) if option == FILTERED else 0.0
+        removed_power = _mean_square(reference - estimate.voice) if option == FILTERED else 0.0
         self._ringing_power = _RINGING_PER_ERROR * max(float(errors[option]), removed_power) * (option != PASSTHROUGH)
         if option == SILENCE or (estimate.is_anothers and verdict.silent_risk < 0.5):
             return GuardDecision(None)
@@ -123,7 +123,7 @@ class Guard:
         if verdict.silent_risk > estimate.active:  # what the filter takes for noise may be the person
             noise_power = min(noise_power, self._floor.rms**2)
         if estimate.rumble is not None:
-            ringing_power += _AUDIBLE_RUMBLE * float(estimate.rumble.var())
+            ringing_power += _AUDIBLE_RUMBLE * _mean_square(estimate.rumble - estimate.rumble.sum() / BLOCK)
         return GuardDecision(reference, step, noise_power=noise_power, ringing_power=ringing_power)
 
     def _faded(self, voice: Samples, reference: Samples, before: int, is_closing: bool, error_power: float) -> Samples:
@@ -133,10 +133,15 @@ class Guard:
         samples = reference + _FADE * (voice - reference) if before == PASSTHROUGH else voice
         faded = samples * (_FADE if before == SILENCE else 1) * (_FADE[::-1] if is_closing else 1)
         # Fading a voice that is already loud would break the promise. The gateway mends such a fragile end.
-        if np.square(samples - faded).mean() >= _FADE_PER_ERROR * error_power:
+        if _mean_square(samples - faded) >= _FADE_PER_ERROR * error_power:
             return samples
         self._ended_with = SILENCE if is_closing else FILTERED
         return faded
+
+
+def _mean_square(samples: Samples) -> float:
+    """Returns a block's power. On cold caches `mean` and `var` take several times as long."""
+    return float(samples.dot(samples)) / BLOCK
 
 
 def _is_worth_substituting(estimate: Estimate, verdict: Verdict, noise: float) -> bool:

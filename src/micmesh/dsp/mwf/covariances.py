@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from micmesh.dsp.mwf import learning
 from micmesh.dsp.mwf.frame import LONG, SHORT, Fit
 from micmesh.dsp.mwf.spatial import Band
-from micmesh.dsp.native import Indices, aligned_zeros, lanes
+from micmesh.dsp.native import Indices, aligned_zeros, lanes, mapped_zeros
 from micmesh.dsp.primitives.units import Floats, Spectra
 
 Former: TypeAlias = Sequence[int | None]  # for each thing, its index before a rearrangement, or None if it is new
@@ -89,9 +89,10 @@ class SpatialCovariances:
     def _move(self, places: Former, mics: Former) -> None:
         """Where the sizes allow, touches only new sources and the entries that changed, since a frame is waiting."""
         entries, signs = _former_entries([*mics, *[None] * (len(mics) % 2)])
-        scms, sums, moved = self.band.scms, self._sums, np.arange(len(entries))
+        scms, sums = self.band.scms, self._sums
+        moved: Indices | slice = slice(None)
         if len(entries) == scms.shape[3] and len(places) <= len(scms):
-            moved = moved[(entries != moved) | (signs[:, 1] != 1)]
+            moved = np.flatnonzero((entries != np.arange(len(entries))) | (signs[:, 1] != 1))
             free = (place for place in range(len(scms)) if place not in places)
             self.band = self.band._replace(places=np.array([next(free) if it is None else it for it in places]))
         else:
@@ -110,10 +111,10 @@ class SpatialCovariances:
 
     def _allocate(self, sources: int, entries: int) -> None:
         tiles, none = (self._bins.stop - self._bins.start) // lanes(), np.arange(0)
-        scms = aligned_zeros((sources + _SPARE_PLACES, 2, tiles, entries, lanes()), np.int32)
+        scms = mapped_zeros((sources + _SPARE_PLACES, 2, tiles, entries, lanes()), np.int32)
         precision = aligned_zeros((tiles, entries, 2, lanes()), np.float32)
         self.band = Band(self._bins.start, scms, np.arange(sources), none, none, precision)
-        self._sums: Floats = aligned_zeros((len(scms), 2, *precision.shape), np.float32)
+        self._sums: Floats = mapped_zeros((len(scms), 2, *precision.shape), np.float32)
 
 
 def carry_over(values: NDArray[_Number], former: Former) -> NDArray[_Number]:

@@ -3,7 +3,9 @@
 A kernel is written twice. Its twin in numpy says what it computes, and tests hold the C against that.
 """
 
+import mmap
 from collections.abc import Callable
+from contextlib import suppress
 from functools import wraps
 from importlib import import_module
 from math import prod
@@ -62,6 +64,14 @@ def aligned_zeros(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
     spare = np.zeros(size + _CACHE_LINE, np.uint8)
     start = -spare.ctypes.data % _CACHE_LINE
     return spare[start : start + size].view(dtype).reshape(shape)
+
+
+def mapped_zeros(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    """Returns aligned zeros that take memory only where they are written. On the heap, all might be cleared at once."""
+    pages = mmap.mmap(-1, max(prod(shape) * np.dtype(dtype).itemsize, 1), access=mmap.ACCESS_COPY)
+    with suppress(AttributeError, OSError):  # as numpy advises for its own large arrays, where the system can
+        pages.madvise(mmap.MADV_HUGEPAGE)
+    return np.ndarray(shape, dtype, pages)
 
 
 def _load(module: str, name: str) -> Callable[..., Any]:
