@@ -1,6 +1,6 @@
 """A head goes ahead as soon as it can, asks only for what is lost, and never lets waiting or asking run away."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from random import Random
 
@@ -41,25 +41,33 @@ class Air:
         self.jitter_buffer.tune(self._turns_s)
 
     def play(
-        self, lost: Collection[int] = (), dead: Collection[int] = (), deaf_s: float = 0, vital: Collection[int] = ()
+        self,
+        lost: Collection[int] = (),
+        dead: Collection[int] = (),
+        deaf_s: float = 0,
+        vital: Collection[int] = (),
+        speaking: Collection[int] = (),
+        stalled_s: Mapping[int, float] | None = None,
     ) -> Outcome:
         self.slot += 1
+        stalled_s = stalled_s or {}
         end_s, outcome = (self.slot + 1) * SLOT_S, Outcome()
         for node in {*NODES} - {*lost, *dead}:
-            self._send(end_s + self._turns_s[node], node, Signal(self.slot, b""))
+            self._send(end_s + self._turns_s[node] + stalled_s.get(node, 0), node, Signal(self.slot, b""))
         look_at_s: float | None = end_s
         while (now_s := look_at_s) is not None:
             for at_s, node, signal in sorted(self._coming, key=lambda each: each[0]):
                 if at_s <= now_s and not end_s < at_s < end_s + deaf_s:
                     self.jitter_buffer.receive(Heard(node, signal, at_s), at_s)
             self._coming = [each for each in self._coming if each[0] > now_s]
-            look_at_s = self.jitter_buffer.wait(self.slot, NODES, vital, now_s)
+            look_at_s = self.jitter_buffer.wait(self.slot, NODES, vital, now_s, speaking)
             outcome.waited_s, outcome.looks = now_s - end_s, outcome.looks + 1
             for topic, wanted in self._link.said():
                 assert isinstance(wanted, SignalsRequest)
                 outcome.asks.append((node := topic - inbox_topic(0), wanted.slots))
                 for slot in wanted.slots * (node not in dead):
-                    self._send(now_s + self.delay_s, node, Signal(slot, b"", repeated=True))
+                    sent_s = max(now_s + self.delay_s, end_s + self._turns_s[node] + stalled_s.get(node, 0))
+                    self._send(sent_s, node, Signal(slot, b"", repeated=True))
         outcome.got = {node for node, _ in self.jitter_buffer.take(self.slot)}
         self.jitter_buffer.move_on(self.slot, repairs=2)
         return outcome
@@ -173,3 +181,40 @@ def test_a_bridges_wait_is_not_taken_for_the_radios_delay() -> None:
 
     air = BridgedAir(0.0003, 0.0001)
     assert sum(air.play().got == {*NODES} for _ in range(50)) > 45
+
+
+def on_a_busy_host(stall_s: float = 0.06) -> Air:
+    """One of a pair, which has got used to a fifth of the signals being late by that much, or less."""
+    air, random = Air(), Random(1)
+    air.jitter_buffer.serves_all, air.jitter_buffer.stall_s = True, stall_s
+    for _ in range(200):
+        air.play(stalled_s={node: random.uniform(0, stall_s) for node in random.sample(NODES, 3)}, vital=[1, 2])
+    air.play()
+    return air
+
+
+def test_where_stations_stall_a_few_stalled_members_are_neither_waited_for_nor_asked() -> None:
+    outcome = on_a_busy_host().play(stalled_s={2: 0.06, 12: 0.06, 14: 0.06}, vital=[1, 2], speaking=[1])
+    assert outcome.waited_s < 0.035 and outcome.got == {*NODES} - {2, 12, 14}
+    assert {node for node, _ in outcome.asks} <= {2}  # its turn is early enough for an answer
+
+
+def test_but_a_speakers_stalled_reference_is_waited_for() -> None:
+    outcome = on_a_busy_host().play(stalled_s={1: 0.04, 12: 0.07}, vital=[1, 2], speaking=[1])
+    assert 0.04 < outcome.waited_s < 0.055 and outcome.got == {*NODES} - {12}
+
+
+def test_and_so_are_most_members_if_they_stall_together() -> None:
+    queued_from_30_ms = {node: 0.03 - 0.0002 * node for node in NODES[1:]}
+    assert len(on_a_busy_host().play(stalled_s=queued_from_30_ms, vital=[1], speaking=[1]).got) >= len(NODES) - 1
+
+
+def test_where_stalls_are_short_there_is_time_to_wait_and_to_repair() -> None:
+    outcome = on_a_busy_host(0.015).play(lost=[5], stalled_s={12: 0.015}, vital=[1, 2], speaking=[1])
+    assert outcome.got == {*NODES}
+
+
+def test_where_stations_stall_a_lost_block_is_fetched_for_the_next_window() -> None:
+    air = on_a_busy_host()
+    assert 14 not in air.play(lost=[14], vital=[1]).got
+    assert (14, (air.slot,)) in air.play(vital=[1]).asks

@@ -59,11 +59,12 @@ def test_only_a_named_partner_is_trusted_with_a_heads_frames(named, trusted) -> 
     assert {node for node in range(NODES) if plans.authorises(node, Frame(102, 5, 1, 2, (2,), (), b""))} == trusted
 
 
-def covered_slots(partner_dies_at=math.inf, asked=None, later=PLAN) -> list[int]:
+def covered_slots(partner_dies_at=math.inf, asked=None, later=PLAN, is_starved=False, congestion_level=0) -> list[int]:
     """For which node 0 sends a frame of node 1's. `asked` has the slot that the gateway asks for, after each block."""
     link, mics = BareLink(0), room(TALKERS, NODES).mics
     plans = PlanFollower(link)
     plans.adopt(PLAN)
+    plans.starvation.is_starved, plans.congestion_level = is_starved, congestion_level
     head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
     for slot in range(16):
         if slot == later.from_slot - 3:
@@ -81,6 +82,11 @@ def covered_slots(partner_dies_at=math.inf, asked=None, later=PLAN) -> list[int]
 
 def test_a_head_sends_its_partners_frames_once_that_has_fallen_silent() -> None:
     assert covered_slots(partner_dies_at=10) == [10, 11, 12, 13, 14]
+
+
+def test_or_at_once_where_stations_stall_if_there_is_air_to_spare() -> None:
+    assert covered_slots(is_starved=True)[:6] == [1, 2, 3, 4, 5, 6]
+    assert covered_slots() == covered_slots(is_starved=True, congestion_level=1) == []
 
 
 def test_or_when_the_gateway_asks_whether_before_or_after_it_has_made_them() -> None:

@@ -196,6 +196,8 @@ class Head:
         sending = by_rank(self._plan, BITRATE_PROFILES[self._plans.congestion_level].depth) if self._plan else []
         nodes = [source for source in self._assignment.nodes if channel_of(source)[0] in sending]
         vital = {*(group.reference for group in self._assignment.emits), *self._speaking}
+        starvation = self._plans.starvation
+        self._jitter_buffer.stall_s = starvation.oversleeps.worst_s if starvation.is_late else 0.0
         look_at_s = self._jitter_buffer.wait(slot, nodes, vital, room_s, self._speaking)
         if self._plan and (partner := self._plan.partner_of(self._link.me)) is not None and slot > self._handed_slot:
             hand_over_at_s = (slot + 1) * SLOT_S + HAND_OVER_S + self._jitter_buffer.room_wait_s

@@ -4,8 +4,10 @@ Times are counted from the end of the slot, except for `room_s` and those named 
 Another group's fused signal is treated as a node's, under the number `group_source`.
 """
 
-from collections import defaultdict
+import math
+from collections import defaultdict, deque
 from collections.abc import Collection, Mapping, Sequence, Set
+from statistics import median_low
 
 from micmesh.dsp import codec
 from micmesh.dsp.codec.framing import pair, storable
@@ -24,7 +26,7 @@ from micmesh.protocol.messages import (
 )
 from micmesh.protocol.retransmit import ChannelSensor, NackScheduler
 from micmesh.protocol.room_wait import RoomWait
-from micmesh.protocol.timing import FILTER_S, HEAD_BUDGET_S, HEAD_DUE_S
+from micmesh.protocol.timing import FILTER_S, HEAD_BUDGET_S, HEAD_DUE_S, RTT_S
 
 # The references and the head's own group, and one more for each stream that it stands in for.
 _MAJOR_NODES = 9  # each of the rest is worth under 0.1 dB
@@ -37,6 +39,11 @@ _ROUTINE_LOSS_SHARE = 0.3  # of slots, as on Wi-Fi: then waiting for one or two 
 _LEAST_S = 0.003
 _QUEUE_S = 0.008  # more than fine signals make
 _OVERDUE_SPREADS = 6.0
+_RECENT_SIGNALS = 9
+# Where stations stall. See journal/covering-stalls.md.
+_KEPT_PER_STALL = 1.2  # of the budget, which is left for the stalls on a frame's way to the client
+_WAIT_PER_SIGNAL_S = 0.0015  # that is missing: so a few are not waited for, and a whole machine's are
+_STALLED_MARGIN_S = 0.008
 
 
 def channel_of(source: int) -> Channel:
@@ -49,6 +56,7 @@ class ArrivalEstimator:
     def __init__(self) -> None:
         self.turns_s: Mapping[int, float] = {}  # of the nodes that are listened to
         self.usual_s: dict[int, float] = {}  # of those that have been heard
+        self._recent_s: dict[int, deque[float]] = {}  # by node: how long after its turn each came
         self.room = RoomWait()
         self.spread_s = 0.002
         self.queued_s = 0.0  # how much later than usual the last signal was
@@ -72,13 +80,21 @@ class ArrivalEstimator:
         """A signal that is later than usual by more than this is most likely lost."""
         return max(_OVERDUE_SPREADS * self.spread_s, _LEAST_S) + self.queued_s
 
+    def punctual_s(self) -> dict[int, float]:
+        """Returns when each node's signal arrives unless it stalls. Stalls raise `usual_s` and the spread, not this."""
+        return {node: self.turns_s[node] + median_low(recent_s) for node, recent_s in self._recent_s.items()}
+
     def expect(self, turns_s: Mapping[int, float]) -> None:
         """A node whose turn has moved is expected that much sooner or later."""
         kept = self.usual_s.keys() & turns_s.keys()
         self.usual_s = {node: self.usual_s[node] + turns_s[node] - self.turns_s[node] for node in kept}
+        self._recent_s = {node: self._recent_s[node] for node in kept}
         self.turns_s = turns_s
 
     def note(self, node: int, came_s: float) -> None:
+        if node not in self._recent_s:
+            self._recent_s[node] = deque(maxlen=_RECENT_SIGNALS)
+        self._recent_s[node].append(came_s - self.turns_s[node])
         error_s = came_s - self.usual_s.setdefault(node, came_s)
         self.queued_s = max(error_s - 2 * self.spread_s, 0)
         limit_s = 4 * self.spread_s + _LEAST_S  # one stall must not make the next slots late
@@ -93,6 +109,7 @@ class JitterBuffer:
         self._work_s = 0.0
         self.pulsed_slots: dict[int, int] = {}  # the last of each head that sends no signal
         self.serves_all = False  # as one of a pair: a thin window then spoils many streams, and few others ask for air
+        self.stall_s = 0.0  # how late this node has lately been woken, if that is news. It supposes so of the others.
         self._signals: defaultdict[int, dict[int, Signal]] = defaultdict(dict)  # by slot, then node
         self._members: defaultdict[int, dict[int, tuple[int, ...]]] = defaultdict(dict)  # by slot, then reference
         self._taken: defaultdict[int, set[int]] = defaultdict(set)
@@ -157,25 +174,31 @@ class JitterBuffer:
         major = nodes[:most] if is_talking else vital
         since_s = room_s - end_s
         give_up_s = self._give_up_s(missing.keys(), major, missing.keys() & speaking or vital)
-        usual_s, due_s = arrivals.usual_s, since_s - arrivals.margin_s
+        usual_s, due_s, spread_s = arrivals.usual_s, since_s - arrivals.margin_s, arrivals.spread_s
+        if self.stall_s:
+            usual_s, due_s, spread_s = arrivals.punctual_s(), since_s - _STALLED_MARGIN_S, _LEAST_S / 2
+            last_s = max(*usual_s.values(), self._channel.heard_at_s - end_s)
+            give_up_s = min(give_up_s, self._give_up_on_stalled_s(missing.keys(), last_s, vital, speaking))
         late = {node: slots if usual_s[node] < due_s else slots[: slots[0] < slot] for node, slots in missing.items()}
         overdue = {node: slots for node, slots in late.items() if slots}
         # Many answers at once would delay every frame.
         repairs_all = is_talking and not self._is_loss_routine
         if not repairs_all or sum(usual_s[node] < since_s for node in missing) > _MANY_NODES:
             overdue = {node: slots for node, slots in overdue.items() if node in major}
+        if self.stall_s and since_s + RTT_S > give_up_s:  # most of those will have come unasked by the next window
+            overdue = {node: slots for node, slots in overdue.items() if node in speaking or slots[0] < slot}
         lost_at_s = end_s + max((usual_s[node] for node in overdue if usual_s[node] < due_s), default=0)
         self._ask(overdue, vital, lost_at_s, room_s)  # even if it goes ahead now, since the next window needs them too
 
-        spent = not any(self._can_afford(node, vital) for node in missing)
+        spent = not self.stall_s and not any(self._can_afford(node, vital) for node in missing)
         spent &= room_s > self._nacks.last_sent_at_s + arrivals.round_trip_s
         if since_s >= give_up_s or (spent and all(usual_s[node] < due_s for node in missing)):
             # Where loss is heavy the major nodes need every repair, and many answers at once would hold up the frames.
             can_spare = repairs_all and self._repairs > _REPAIRS_SAVED / 2 and len(missing) <= _MANY_NODES
             self._lacking = {(node, slot) for node in missing if node in major or can_spare}
             return None
-        likely_s = max(usual_s[node] for node in missing) + arrivals.spread_s
-        return end_s + min(max(since_s + max(_LOOK_EVERY_S, arrivals.spread_s), likely_s), give_up_s) + 1e-4
+        likely_s = max(usual_s[node] for node in missing) + spread_s
+        return end_s + min(max(since_s + max(_LOOK_EVERY_S, spread_s), likely_s), give_up_s) + 1e-4
 
     def note_speech(self, has_speech: bool) -> None:
         """Once a slot. A head whose talkers are silent asks only for their references, and leaves the air to others."""
@@ -234,6 +257,19 @@ class JitterBuffer:
         one_repair_s = arrivals.all_in_s + arrivals.margin_s + arrivals.round_trip_s + 2 * _LOOK_EVERY_S
         brief_s = arrivals.all_in_s + arrivals.spread_s if self._is_loss_routine else one_repair_s
         return most_s if much_is_missing else min(most_s, brief_s)
+
+    def _give_up_on_stalled_s(
+        self, missing: Set[int], last_s: float, vital: Collection[int], speaking: Collection[int]
+    ) -> float:
+        """Returns when to go ahead where stations stall. Some sender always does, and the frame's way may stall too.
+
+        That is infinity while a frame would be lost by it. By `last_s` all punctual signals are in, and the last came.
+        """
+        lacks_a_frame = not missing.isdisjoint(speaking if self.serves_all else vital)
+        lacks_all_frames = bool(vital) and missing >= {*vital}
+        if lacks_a_frame or lacks_all_frames:
+            return math.inf
+        return max(last_s + _WAIT_PER_SIGNAL_S * len(missing), HEAD_BUDGET_S - _KEPT_PER_STALL * self.stall_s)
 
     @property
     def _is_loss_routine(self) -> bool:
