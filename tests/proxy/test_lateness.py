@@ -48,3 +48,11 @@ def test_a_clock_that_was_set_back_since_the_proxy_heard_of_it_marks_frames_only
         sent = on_the_wire(to_message(replace(FRAME, captured_at=1.8e9 + at_s - 0.14, emitted_at=1.8e9 + at_s)))
         passed = marker.passed(sent, 77.0 + at_s)
     assert passed == sent
+
+
+def test_a_frame_that_left_early_is_marked_as_soon_as_it_is_past_its_deadline() -> None:
+    marker, marks = LateMarker(), []
+    for at_s, held_s in enumerate([0.001, 0.105, 0.115]):
+        sent = on_the_wire(to_message(replace(FRAME, captured_at=1.8e9 + at_s - 0.14, emitted_at=1.8e9 + at_s)))
+        marks.append(b'"late":true' in marker.passed(sent, 77.0 + at_s + held_s))
+    assert marks == [False, False, True]

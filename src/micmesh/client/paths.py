@@ -11,6 +11,7 @@ from dataclasses import dataclass
 import aiohttp
 
 from micmesh.client.failover import NO_ANSWER, Server
+from micmesh.client.lateness import LateMarker
 from micmesh.client.merge import Merge, OutOfStepError, Path
 from micmesh.common import InputError
 from micmesh.events import Event, Frame, from_message
@@ -53,9 +54,10 @@ class Paths:
     async def events(self) -> AsyncGenerator[Event, None]:
         """Until the room closes. Raises InputError if it is refused, or one of `NO_ANSWER` when its patience ends."""
         has_several = len(await self._reach.servers()) > 1
+        marker = LateMarker()
         async with aclosing(self._both_paths() if has_several else self._one_path()) as events:
             async for event in events:
-                yield event
+                yield marker.marked(event, self._clock())
 
     async def _both_paths(self) -> AsyncGenerator[Event, None]:
         waiting, has_news, has_room = deque[Event](), asyncio.Event(), asyncio.Event()

@@ -7,7 +7,7 @@ The first frames may all have been held up, so they are also held against what t
 import math
 import re
 
-_LATE_S = 0.3  # the deadline, and a margin for the gateway's own verdict
+_LATE_S = 0.25
 _FIRST_S = 1.0  # in which a burst is over. No longer, since a gateway that has just started may have another clock
 _MOST_DRIFT = 200e-6
 _BINARY = 0x82  # the first byte of a whole binary message; RFC 6455, section 5.2
