@@ -9,7 +9,8 @@ from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Saved
 from micmesh.gateway.api.catch_up import CatchUp
-from micmesh.gateway.punctuality import STARVED_FALLBACK_AGE_S, Punctuality, starved_rest_s
+from micmesh.gateway.looks import starved_rest_s
+from micmesh.gateway.punctuality import STARVED_FALLBACK_AGE_S, Punctuality
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import Frame
 from micmesh.protocol.starvation import Starvation
@@ -84,7 +85,7 @@ def test_the_way_to_a_client_is_timed_with_one_ping_at_a_time(monkeypatch):
 def test_a_starved_gateway_steps_four_times_a_slot_and_once_just_as_a_fallback_is_due():
     steps_s = [1000 * SLOT_S]
     while steps_s[-1] < 1010 * SLOT_S:
-        steps_s.append(steps_s[-1] + starved_rest_s(steps_s[-1]))
+        steps_s.append(steps_s[-1] + starved_rest_s(steps_s[-1], STARVED_FALLBACK_AGE_S))
     assert len(steps_s) == pytest.approx(41, abs=1)
     due_s = frame_start_s(1001) + STARVED_FALLBACK_AGE_S
     assert any(0 < at_s - due_s < 0.002 for at_s in steps_s)
