@@ -246,7 +246,7 @@ def test_a_time_that_no_tracker_could_look_at_raises_an_alarm(room: StubbedRoom)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("at_s", [8.5, *(pytest.param(it, marks=_UNWRITTEN) for it in (11.5, 11.8))])
+@pytest.mark.parametrize("at_s", [8.5, pytest.param(11.8, marks=_UNWRITTEN)])
 def test_a_short_outage_of_the_gateway_is_fetched_though_every_node_reboots_in_it(at_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(8)
