@@ -47,6 +47,13 @@ def short_meeting(name: str = "aspen") -> ScriptedRoom:
     return room
 
 
+@pytest.fixture
+def only_servers_mark(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The client's own mark would hide a gateway's missing one."""
+    monkeypatch.setattr("micmesh.client.lateness.LateMarker.marked", lambda _, event, __: event)
+
+
+@pytest.mark.usefixtures("only_servers_mark")
 def test_a_frame_is_marked_late_for_the_client_that_gets_it_late_and_for_no_other() -> None:
     async def story() -> None:
         room = ScriptedRoom()
@@ -318,6 +325,7 @@ def test_malformed_requests_crash_nothing_and_change_no_output(caplog: pytest.Lo
     assert [record.getMessage() for record in caplog.records if record.levelno >= logging.ERROR] == []
 
 
+@pytest.mark.usefixtures("only_servers_mark")
 def test_a_frame_that_waits_behind_unread_history_is_marked_late() -> None:
     async def story() -> None:
         room = ScriptedRoom()

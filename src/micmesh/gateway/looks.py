@@ -4,7 +4,6 @@ It looks at the ages by which most frames have lately come, in a calm room and i
 as many steps whether its frames come close together or far apart. See journal/looks.md.
 """
 
-import math
 from collections import deque
 from collections.abc import Sequence
 
