@@ -31,6 +31,7 @@ def test_a_twin_steps_half_as_often_as_its_leader() -> None:
             room.run(2)
     steps = Counter(call.args[0].leads for call in step.call_args_list)
     assert steps[False] <= steps[True] / 2
+    assert steps[False] <= 2 * 15  # a word from its leader puts its next look off
 
 
 def test_a_twin_hears_only_the_references_until_it_leads() -> None:

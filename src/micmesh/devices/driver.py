@@ -68,6 +68,13 @@ class Driver:
         self._due_s = math.inf
         return 0.0
 
+    def rest_anew(self) -> float:
+        """For when the station has changed its `wake_at_s` between two steps. Returns what `step` does."""
+        now_s = self._devices.clock.now_s()
+        wake_at_s = self._devices.radio.rest(min(self._station.wake_at_s, now_s + LONGEST_SLEEP_S))
+        self._due_s = wake_at_s if wake_at_s > now_s else math.inf
+        return max(wake_at_s - now_s, 0.0)
+
     def write_ahead(self, effects: Sequence[Effect]) -> None:
         """For datagrams that must be on the air, and appends that should be written, before the caller goes on."""
         self._perform(effects)

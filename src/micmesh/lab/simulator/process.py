@@ -76,6 +76,12 @@ class SimulatedProcess:
         self._timer = (self.clock.true_s(until_s), until_s)
         self.wake(min(self._timer[0], self.inbox.rings_at_s()))
 
+    def sleep_anew(self, now_s: float) -> None:
+        """For when the station has changed its `wake_at_s` between two steps. A step for another reason still comes."""
+        if self._due_s >= self._timer[0]:
+            self._due_s = math.inf
+        self.sleep(now_s)
+
     def _ring(self) -> None:
         if self._due_s <= self._timeline.now_s:
             self._due_s = math.inf
