@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
+from micmesh.archive.exchange import Known
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Frame
 from micmesh.gateway.announcing.announcer import Announcer
@@ -105,3 +106,17 @@ def test_after_its_first_frames_a_twin_leaves_the_clients_time_to_resume(phase_s
     assert len(at_first) <= 3  # the first, and two that do nothing
     assert not any(outbox.request for outbox in at_first)
     assert any(outbox.request for at, outbox in collected if at < took_over_at + 0.06)
+
+
+def test_a_new_leader_is_steady_while_it_only_awaits_its_survey_of_the_archive() -> None:
+    def steps_in_a_second() -> int:
+        with patch.object(Gateway, "_do_everything", autospec=True, side_effect=Gateway._do_everything) as whole_step:
+            room.run(1)
+        return sum(call.args[0].leads for call in whole_step.call_args_list)
+
+    with paired_room(2, loss=0) as (room, _):
+        calm = steps_in_a_second()
+        with patch.object(Known, "is_surveyed", False):
+            room.strike(do="kill", target="gateway", for_s=20)
+            room.run(1)
+            assert steps_in_a_second() < 2 * calm

@@ -72,8 +72,13 @@ class Rescue:
 
     @property
     def idle(self) -> bool:
+        return bool(self.round) and not self.has_work
+
+    @property
+    def has_work(self) -> bool:
+        """It knows of frames to rescue. While it only awaits the archive's survey, nothing is in a hurry."""
         is_fetching = any(it.wanted for it in self._holders.values())
-        return bool(self.round) and not (self._from_journal or self._from_archive or self._from_mirror or is_fetching)
+        return bool(self._from_journal or self._from_archive or self._from_mirror or is_fetching)
 
     def take_from_the_mirror(self, records: Iterable[FrameRecord], now_s: float) -> None:
         """Keepers most likely have those already, so they go at a trickle, behind the first live frames."""
