@@ -76,6 +76,7 @@ class Head:
         self._own: dict[int, Samples] = {}
         self._plan: Plan | None = None
         self._assignment = Assignment()
+        self._awaited: dict[int | None, list[int]] = {}  # by the depth to which groups send
         self._pushed_slot: int | None = None
         self._tuned_epoch = -1
         self._handed_slot = 0
@@ -193,8 +194,7 @@ class Head:
             self._tuned_epoch = newest.epoch
 
     def _wait(self, slot: int, room_s: float) -> float | None:
-        sending = by_rank(self._plan, BITRATE_PROFILES[self._plans.congestion_level].depth) if self._plan else []
-        nodes = [source for source in self._assignment.nodes if channel_of(source)[0] in sending]
+        nodes = self._awaited_nodes()
         vital = {*(group.reference for group in self._assignment.emits), *self._speaking}
         starvation = self._plans.starvation
         self._jitter_buffer.stall_s = starvation.oversleeps.worst_s if starvation.is_late else 0.0
@@ -208,6 +208,16 @@ class Head:
         if self._danse and (due_s := self._fuser.send(slot, self._own[slot][0], room_s)):
             return min(due_s, look_at_s or due_s)
         return look_at_s
+
+    def _awaited_nodes(self) -> list[int]:
+        """Returns those of its nodes that send at the present level of congestion, most needed first."""
+        if not self._plan:
+            return []
+        depth = BITRATE_PROFILES[self._plans.congestion_level].depth
+        if depth not in self._awaited:
+            sending = by_rank(self._plan, depth)
+            self._awaited[depth] = [source for source in self._assignment.nodes if channel_of(source)[0] in sending]
+        return self._awaited[depth]
 
     def _hand_over(self, partner: int, slot: int, nodes: list[int]) -> None:
         """Asks for the frames that it may lack the signals for. A node in a spell of loss can still be heard."""
@@ -267,6 +277,7 @@ class Head:
     def _arrange(self, plan: Plan, microphones: int) -> None:
         me = self._link.me
         self._plan, self._assignment, self._tuned_epoch = plan, self._assignment_in(plan), -1
+        self._awaited.clear()
         self._emitter.arrange(plan, self._assignment)
         self._jitter_buffer.serves_all = me in plan.pair
         self._feed.arrange(*plan.feed)

@@ -279,8 +279,9 @@ class JitterBuffer:
         """A window spans two slots, so a block that came too late for the last is still worth having."""
         if node not in self._arrivals.usual_s or self._newest[node].slot < slot - _ABSENT_SLOTS:
             return ()
-        needed = (slot - 1, slot) if (node, slot - 1) in self._lacking else (slot,)
-        return tuple(each for each in needed if node not in self._signals[each])
+        newer = () if node in self._signals[slot] else (slot,)
+        lacks_the_older = (node, slot - 1) in self._lacking and node not in self._signals[slot - 1]
+        return (slot - 1, *newer) if lacks_the_older else newer
 
     def _can_afford(self, node: int, vital: Collection[int]) -> bool:
         return self._repairs >= 1 + _REPAIRS_FOR_VITAL * (node not in vital)

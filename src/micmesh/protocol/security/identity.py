@@ -41,7 +41,7 @@ def is_signed_by(public_key: bytes, signature: bytes, data: bytes) -> bool:
 
 @lru_cache(16)
 def _verifier(signing_key: bytes) -> Ed25519PublicKey:
-    """Returns the library's form of that key. Making it anew was a quarter of each check, on cold caches."""
+    """Returns the library's form of that key. Making it anew was an eighth of each check, on cold caches."""
     return Ed25519PublicKey.from_public_bytes(signing_key)
 
 
