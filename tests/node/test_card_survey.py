@@ -14,7 +14,7 @@ from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
 from micmesh.node.coordinator.card_survey import CardSurvey
-from micmesh.protocol.messages import Sketches
+from micmesh.protocol.messages import CardDelays, Sketches
 from tests.node.toy_room import ToyRoom
 
 NODES = range(20)
@@ -51,6 +51,18 @@ class Cards:
     def worst_error_ms(self) -> float:
         errors_ms = [self._delays_ms[node] - self.told_ms[node] for node in NODES]
         return float(np.abs(errors_ms - np.median(errors_ms)).max())
+
+
+def test_nodes_that_are_slow_to_read_their_delays_get_the_same_message_again() -> None:
+    cards = Cards(0 * LATE_MS)
+    while not cards.told_ms:
+        cards.play(1)
+    repeats = []
+    for node in NODES[:3]:
+        cards.survey.note(node, Sketches(0, (), None, 0, 0, True, None))
+        repeats.append(cards.survey.take_news())
+    assert repeats == [CardDelays(cards.told_ms)] * 3
+    assert cards.survey.take_news() is None
 
 
 def test_prompt_cards_are_told_so_and_nothing_waits_for_it() -> None:
