@@ -49,7 +49,7 @@ def logits(weights: Mapping[str, Tensor], own: Tensor, rivals: Tensor, priors: T
 
 def chances(inputs: Inputs, weights: Mapping[str, Floats] | None = None) -> Floats:
     """Returns (stream, chance), by those weights or else the trained ones."""
-    weights = weights or _trained_weights()
+    weights = weights or trained_guard_weights()
     return _foretell(tuple(weights[name] for name in _ARRAYS), inputs.own, inputs.rivals, inputs.priors)
 
 
@@ -60,5 +60,5 @@ def _foretell(arrays: tuple[Floats, ...], own: Floats, rivals: Floats, priors: F
 
 
 @cache
-def _trained_weights() -> Mapping[str, Floats]:
+def trained_guard_weights() -> Mapping[str, Floats]:
     return load_weights(WEIGHTS_FILE)
