@@ -9,6 +9,7 @@ with two versions and the same rooms, and compare the lines in pairs. `busy_host
 import argparse
 import json
 import os
+import re
 import tomllib
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -45,21 +46,21 @@ COLUMNS = {  # each one's form, and how the rooms are summed up
 }
 
 
-def scenario_of(seed: int, seconds: int, has_standby: bool = False) -> scenario.Scenario:
-    """Returns the first seconds of a tidy day's room."""
-    table = tomllib.loads(draw.scenario(draw.kind_of(seed % 10000), seed, False))
-    (room,) = table["room"]
-    room["walks"] = [walk for walk in room["walks"] if walk["at_s"] + walk["for_s"] < seconds]
-    room["standby_gateway"] = has_standby
-    return scenario.parse(table | {"duration_s": seconds})
+def toml_of(seed: int, seconds: int, has_standby: bool = False) -> str:
+    """Returns the scenario of a tidy day's room, cut to its first seconds."""
+    text = draw.scenario(draw.kind_of(seed % 10000), seed, False)
+    walks = [walk for walk in tomllib.loads(text)["room"][0]["walks"] if walk["at_s"] + walk["for_s"] < seconds]
+    tables = ["{" + ", ".join(f"{key} = {value}" for key, value in walk.items()) + "}" for walk in walks]
+    text = re.sub("walks = .*", f"walks = [{', '.join(tables)}]", text)
+    return re.sub("duration_s = .*", f"duration_s = {seconds}", text) + f"standby_gateway = {json.dumps(has_standby)}\n"
 
 
-def usual_step(run: Path, ends_at: float) -> str:
+def usual_step(run: Path, started_at: float, seconds: int) -> str:
     """Returns the step of the ladder on which the room stood longest."""
     notes = map(json.loads, (run / "notes.jsonl").read_text().splitlines())
     moves = [(note["at"], note["step"]) for note in notes if "step" in note and "shortage" in note]
     spent_s = Counter[str]()
-    for (since, step), (until, _) in pairwise([(STARTED_AT, "full"), *moves, (ends_at, "")]):
+    for (since, step), (until, _) in pairwise([(started_at, "full"), *moves, (started_at + seconds, "")]):
         spent_s[step] += until - since
     return max(spent_s, key=spent_s.__getitem__)
 
@@ -74,7 +75,7 @@ def held_on(step: str | None) -> AbstractContextManager[Any]:
 
 def play(seed: int, options: argparse.Namespace) -> dict[str, Any]:
     """Returns the checker's figures of that room."""
-    drawn = scenario_of(seed, options.seconds, options.standby)
+    drawn = scenario.parse(tomllib.loads(toml_of(seed, options.seconds, options.standby)))
     host = Host(options.stolen, options.stall_ms / 1000, options.work_ms / 1000, options.cores, options.load)
     with TemporaryDirectory() as folder:
         os.environ["MICMESH_CACHE"], run = str(options.cache or folder), Path(folder) / "run"
@@ -82,7 +83,7 @@ def play(seed: int, options: argparse.Namespace) -> dict[str, Any]:
         with on_a_busy_host(host._replace(draw=options.draw)), held_on(options.step):
             run_virtual(job)
         ((kind, figures),) = check_run(run, html=False)["rooms"].items()
-        return figures | {"seed": seed, "kind": kind, "step": usual_step(run, STARTED_AT + options.seconds)}
+        return figures | {"seed": seed, "kind": kind, "step": usual_step(run, STARTED_AT, options.seconds)}
 
 
 def line_of(name: str, figures: dict[str, Any], *remarks: str) -> str:
