@@ -1,6 +1,7 @@
 """Rooms that share a machine find a step that it can carry, and stay there."""
 
 import os
+from itertools import groupby
 from pathlib import Path
 
 import numpy as np
@@ -156,6 +157,17 @@ def test_a_machine_that_is_left_too_little_by_its_host_sheds_no_more_than_it_mus
 def test_a_machine_with_no_idle_time_sheds_whoever_has_taken_it(used: float, stolen: float) -> None:
     steps = steps_on_a_stolen_machine(used, stolen)
     assert steps[round(5 / TICK_S)] >= Step.SMALL and Step.FLOOR in steps
+
+
+def test_a_stalled_room_that_has_shed_for_a_burst_climbs_back_to_two_heads_and_stays() -> None:
+    room, steps = LoadShedder(HeadChoice("2", PLAN, 0), 0, Shortage.STARVED, PLAN), []
+    for now_s in np.arange(0, 90, TICK_S).tolist():
+        room.load = (0.45 if now_s % 6 < 3 else 0.6) * COSTS[room.step]
+        room.lateness = Lateness(0.06, 0.05, True)
+        room.note(Heard(1, Overloaded(OverloadLevel.SLOW), now_s))
+        room.update(PLAN, now_s)
+        steps.append(room.step)
+    assert [step for step, _ in groupby(steps)] == [Step.SMALL, Step.THRIFTY]
 
 
 def test_the_kernels_count_of_stolen_time_is_read(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
