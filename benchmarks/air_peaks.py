@@ -1,7 +1,7 @@
 """Says what a room's fullest seconds carry, by kind of message: the rig of journal/air-ceiling.md.
 
     python -m benchmarks.air_peaks out.jsonl reception:8100-8107 babble:8000 --speech VOICES --seconds 60
-    python -m benchmarks.air_peaks out.jsonl reception:8100 --heads shared --faults takeover head
+    python -m benchmarks.air_peaks out.jsonl reception:8100 --heads 2 --faults takeover head
     python benchmarks/air.py table before.jsonl after.jsonl
 
 Rooms are named and played as in `air.py`. Each adds a line to the file, with `air`: the kbps of each kind of message in
@@ -25,6 +25,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks import air
+from benchmarks.busy_host import Host, on_a_busy_host
 from micmesh.lab.emulation.channel import HEADER_BYTES, METER_S
 from micmesh.lab.rooms import render
 from micmesh.lab.runs.run_folder import Job
@@ -37,9 +38,10 @@ from micmesh.protocol.messages import Frame, Message, Signal
 from micmesh.protocol.station import Effect, Send
 
 _FAULTS = {
-    "head": Fault(do="kill", target="head", at_s=20, for_s=5),
-    "takeover": Fault(do="kill", target="gateway", at_s=30, for_s=5),
-    "coordinator": Fault(do="kill", target="coordinator", at_s=45, for_s=5),
+    "head": Fault(do="kill", target="head", at_s=12, for_s=5),
+    "takeover": Fault(do="kill", target="gateway", at_s=20, for_s=5),
+    "coordinator": Fault(do="kill", target="coordinator", at_s=32, for_s=5),
+    "split": Fault(do="partition", target="half", at_s=15, for_s=12),
 }
 _HEADER = slice(0, 13)  # of a datagram: its sender, boot and count
 _PERIODS = round(1 / METER_S)
@@ -92,11 +94,12 @@ def run_room(options: argparse.Namespace, room: tuple[str, int]) -> None:
     scenes = render(scenario, options.speech, noises=options.noises)
     if options.faults:
         scenario = replace(scenario, faults=tuple(_FAULTS[name] for name in options.faults))
-        scenario = replace(scenario, rooms=(replace(scenario.rooms[0], standby_gateway=options.standby),))
+        scenario = replace(scenario, room_tables=(replace(scenario.room_tables[0], standby_gateway=options.standby),))
     job = Job(scenario, scenes, NodeSettings(heads=options.heads), Path(tempfile.mkdtemp()))
     ledger = Ledger(scenario.duration_s)
     with ExitStack() as stack:
-        for each in (*air.Meter().patches(is_timed=True), *ledger.patches()):
+        timing = [on_a_busy_host(Host(options.stolen))] if options.stolen else air.Meter().patches(is_timed=True)
+        for each in (*timing, *ledger.patches()):
             stack.enter_context(each)
         run_virtual(job)
     print(*room, ledger.fullest_second(), flush=True)
@@ -113,6 +116,7 @@ def main() -> None:
     cli.add_argument("--heads", default="auto")
     cli.add_argument("--faults", nargs="*", default=[], choices=_FAULTS)
     cli.add_argument("--standby", type=json.loads, default=False, metavar="true|false", help="in a room with faults")
+    cli.add_argument("--stolen", type=float, default=0, help="the share of the time that a host takes, in stalls")
     cli.add_argument("--jobs", type=int, default=4)
     cli.set_defaults(keep=False)
     options = cli.parse_args()

@@ -106,6 +106,17 @@ def test_a_spell_of_loss_at_the_gateway_is_not_taken_for_a_burst() -> None:
     assert not room.told
 
 
+def test_nodes_that_are_cut_off_still_count_for_some_seconds() -> None:
+    room = Room()
+    for _ in range(8):
+        room.meter.hear(Heard(9, Sketches(0, (), 0, 0, 300), room.now_s), round(300 * 125 * 0.256))
+        room.play(0.256, 2000)
+    room.play(3, 2000)
+    assert room.meter.kbps == pytest.approx(2300, abs=40)
+    room.play(3, 2000)
+    assert room.meter.kbps == pytest.approx(2000, abs=40)
+
+
 def test_one_false_report_takes_nothing_from_a_calm_room() -> None:
     room = Room()
     for _ in range(8):

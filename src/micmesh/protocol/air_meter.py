@@ -7,15 +7,17 @@ first: hedges, then repairs that can wait, and then the senders' rates, a level 
 import math
 from bisect import bisect
 from collections import defaultdict
+from dataclasses import dataclass
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import AirShortage, Sketches
 from micmesh.protocol.send_schedule import BATCH_SLOTS, STARVED_BATCHES
-from micmesh.protocol.station import HEADER_BYTES
+from micmesh.protocol.station import HEADER_BYTES, MAX_DATAGRAM_BYTES
 
-_PERIOD_S = SLOT_S / 4
-_BATCH_PERIODS = 4 * BATCH_SLOTS  # live traffic repeats itself after so many
+_SLOT_PERIODS = 4
+_PERIOD_S = SLOT_S / _SLOT_PERIODS
+_BATCH_PERIODS = _SLOT_PERIODS * BATCH_SLOTS  # live traffic repeats itself after so many
 _WINDOW_PERIODS = 2 * _BATCH_PERIODS  # a second is two of these, and what overshoots while the room is being told
 _TIGHT_KBPS, _LOOSE_KBPS = 3400, 3000  # in the window. Hedges stop at the first, and take less than the difference.
 _LOOSE_FOR_S = 1.0
@@ -24,9 +26,25 @@ _LONGEST_WAIT_S = 1.0  # and then live traffic makes room for them
 _LEVELS_KBPS = (3600, 3720, 3840)  # in the window, from which each congestion level is asked for
 _TELL_EVERY_S, _URGE_EVERY_S = 0.25, 0.04  # a report may be lost
 _LONGEST_REPORT_S = 1.5 * STARVED_BATCHES * BATCH_SLOTS * SLOT_S
-_UNHEARD_PERIODS = 3 * _BATCH_PERIODS  # with a shorter memory, one spell of loss would look like a burst
+_UNHEARD_SLOTS = 3 * BATCH_SLOTS  # with a shorter memory, one spell of loss would look like a burst
 _MOST_UNHEARD_KBPS = 400  # more than a coordinator sends. One false report must not silence the room.
+_PRESUMED_S = 5.0  # until the far side of a split has found that it has no gateway, and has cut its rates
 _BYTES_PER_KBIT = 125
+
+
+@dataclass(slots=True)
+class _Sender:
+    heard_at_s: float = -math.inf
+    heard_bytes: int = 0  # since its last report
+    reported_at_s: float = -math.inf
+    reported_kbps: float = 0.0
+    unheard_kbps: float = 0.0  # of those: sent to other nodes, or lost on the way
+
+    def note_a_report(self, sent_kbps: int, at_s: float) -> None:
+        span_s, self.unheard_kbps = at_s - self.reported_at_s, 0.0
+        if 2 * SLOT_S < span_s < _LONGEST_REPORT_S:
+            self.unheard_kbps = min(sent_kbps - self.heard_bytes / _BYTES_PER_KBIT / span_s, _MOST_UNHEARD_KBPS)
+        self.heard_bytes, self.reported_at_s, self.reported_kbps = 0, at_s, min(sent_kbps, _MOST_UNHEARD_KBPS)
 
 
 class AirMeter:
@@ -35,9 +53,8 @@ class AirMeter:
         self.is_full = False
         self.free_at_s = -math.inf  # no repair may go sooner
         self._bytes = defaultdict[int, int](int)  # by period
-        self._heard_bytes = defaultdict[int, int](int)  # by node, since its last report
-        self._unheard: dict[int, tuple[float, float]] = {}  # by node: when it last reported, and the kbps not heard
-        self._unheard_kbps = self._usual_unheard_kbps = 0.0  # of all of them: by their last reports, and smoothed
+        self._senders = defaultdict[int, _Sender](_Sender)
+        self._unheard_kbps = self._silent_kbps = 0.0  # of the nodes that it hears, and of those that it no longer does
         self._sent_bytes = 0
         self._period = 0
         self._had_room_at_s = math.inf
@@ -46,10 +63,12 @@ class AirMeter:
 
     def hear(self, heard: Heard, size: int) -> None:
         """`size` is of its datagram."""
+        sender = self._senders[heard.sender]
         if type(heard.message) is Sketches:
-            self._note_a_report(heard.sender, heard.message.sent_kbps, heard.at_s)
+            sender.note_a_report(heard.message.sent_kbps, heard.at_s)
+        sender.heard_at_s = heard.at_s
+        sender.heard_bytes += size + HEADER_BYTES
         self._bytes[int(heard.at_s / _PERIOD_S)] += size + HEADER_BYTES
-        self._heard_bytes[heard.sender] += size + HEADER_BYTES
 
     def measure(self, sent_bytes: int, now_s: float) -> None:
         """`sent_bytes` is all that this gateway has ever sent."""
@@ -58,10 +77,8 @@ class AirMeter:
         self._sent_bytes = sent_bytes
         if period == self._period:
             return
-        if period // _BATCH_PERIODS != self._period // _BATCH_PERIODS:
-            self._forget_the_silent(now_s)
-        weight = min(abs(period - self._period) / _UNHEARD_PERIODS, 1)
-        self._usual_unheard_kbps += weight * (self._unheard_kbps - self._usual_unheard_kbps)
+        if slots := period // _SLOT_PERIODS - self._period // _SLOT_PERIODS:
+            self._estimate_the_rest(abs(slots), now_s)
         self._period = period
         for old in [each for each in self._bytes if not period - _WINDOW_PERIODS <= each <= period]:
             del self._bytes[old]
@@ -90,18 +107,16 @@ class AirMeter:
     def _kbps_in(self, periods: int) -> float:
         """Returns the mean of so many whole periods, up to the present one."""
         size = sum(self._bytes.get(each, 0) for each in range(self._period - periods, self._period))
-        return size / _BYTES_PER_KBIT / (periods * _PERIOD_S) + self._usual_unheard_kbps
+        return size / _BYTES_PER_KBIT / (periods * _PERIOD_S) + self._unheard_kbps + self._silent_kbps
 
-    def _note_a_report(self, node: int, sent_kbps: int, at_s: float) -> None:
-        """What a node has sent to other nodes, or was lost on the way, is taken to go on until its next report."""
-        last_at_s, last_kbps = self._unheard.get(node, (-math.inf, 0.0))
-        heard_bytes, span_s = self._heard_bytes.pop(node, 0), at_s - last_at_s
-        kbps = 0.0
-        if 2 * SLOT_S < span_s < _LONGEST_REPORT_S:
-            kbps = min(sent_kbps - heard_bytes / _BYTES_PER_KBIT / span_s, _MOST_UNHEARD_KBPS)
-        self._unheard[node] = at_s, kbps
-        self._unheard_kbps += kbps - last_kbps
-
-    def _forget_the_silent(self, now_s: float) -> None:
-        self._unheard = {node: last for node, last in self._unheard.items() if now_s < last[0] + _LONGEST_REPORT_S}
-        self._unheard_kbps = sum(kbps for _, kbps in self._unheard.values())
+    def _estimate_the_rest(self, slots: int, now_s: float) -> None:
+        """A node is silent once a whole datagram of it is overdue. If it is only cut off, it still takes its air."""
+        unheard_kbps = self._silent_kbps = 0.0
+        for sender in self._senders.values():
+            if (silent_s := now_s - sender.heard_at_s) > _PRESUMED_S:
+                continue
+            if silent_s * sender.reported_kbps * _BYTES_PER_KBIT > MAX_DATAGRAM_BYTES:
+                self._silent_kbps += sender.reported_kbps * min(silent_s / (_WINDOW_PERIODS * _PERIOD_S), 1)
+            else:
+                unheard_kbps += sender.unheard_kbps
+        self._unheard_kbps += min(slots / _UNHEARD_SLOTS, 1) * (unheard_kbps - self._unheard_kbps)
