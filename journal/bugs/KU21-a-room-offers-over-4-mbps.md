@@ -1,15 +1,21 @@
 # KU21: With no fault, a room can offer over 4 Mbps for a second
 
-State: open
+State: fixed
 
 Also: VE5
 
 Found by: a reader of the known bugs, and a run of the whole venue
 
 **How it showed.** [Six receptions](../filtered-signals.md) passed 3,800 kbps. Some seconds of the venue offered 4,465, where 4,000 are allowed.
+Four of eight development receptions passed 4,000 within their first 8 s.
 
-**Cause.** Not traced in the venue. The receptions pass it at their start.
+**Cause.** Nothing measured the rate in time. Rate control saw only a queue, which forms once the channel is full, and the repairs' budget kept 400 kbps however full it was.
+A crowd's fine signals leave little air, and each new talker's first words then took up to 1,000 kbps with their replication and acks. The queue made frames late.
+Each of their fallbacks was two fine signals, too long for a datagram. The gateway coded it anew, so it had to send it to the keepers whole.
 
-**Left to try.** Cap the start.
+**Fix.** The gateway [meters the air](../air-ceiling.md), and hedges, repairs and the senders' rates give way in turn. Keepers code such a fallback anew for themselves.
 
-**Test.** None. It shows in some whole rooms with real filters, by the luck of their seeds, and no scripted trigger is known.
+**Test.** `tests/gateway/test_air_ceiling.py`, whose two rooms offered 4,721 and 4,062 kbps without the fix. `tests/protocol/test_air_meter.py`, and
+`tests/node/test_keeper.py::test_a_fallback_that_was_coded_anew_need_not_cross_the_air_again`.
+
+**Cost.** A crowded room changes its congestion level more often while its talkers are being found. The journal's page has what is known of its gain. A heartbeat is a byte longer.

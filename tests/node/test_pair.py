@@ -116,7 +116,8 @@ def test_two_fine_signals_make_a_fallback_that_fits_a_datagram() -> None:
     for slot, coded in enumerate(blocks):
         received.receive(Heard(2, Signal(slot, coded, fine=True), 0))
     version = Version(0, 0.0, 1, 2, 100).of_signal(2, received.slots[0].signals[2], overheard=True)
-    assert len(version.coded) <= codec.MAX_BYTES < len(pair(*blocks)) and not version.overheard
+    assert len(version.coded) <= codec.MAX_BYTES < len(pair(*blocks))
+    assert version.overheard  # keepers code it anew in the same way: see test_keeper.py
     assert (decode_frame(version.coded) - decode_frame(pair(*blocks))).std() < 1e-3
 
 
