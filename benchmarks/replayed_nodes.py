@@ -47,7 +47,7 @@ class Tape:
     roles: Counter[str] = field(default_factory=Counter)  # steps in each
 
 
-def _role_of(node: Node, now_s: float) -> str:
+def role_of(node: Node, now_s: float) -> str:
     held = {
         "head": node._head,
         "coordinator": node._coordinator,
@@ -69,7 +69,7 @@ def record(folder: Path, words: Sequence[str]) -> None:
     def note_a_step(node: Node, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
         tape = tapes[node]
         tape.steps.append((now_s, pickle.dumps(inputs)))
-        tape.roles[_role_of(node, now_s)] += now_s > tape.steps[0][0] + _FROM_S
+        tape.roles[role_of(node, now_s)] += now_s > tape.steps[0][0] + _FROM_S
         return step(node, now_s, inputs)
 
     with (

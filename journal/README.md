@@ -119,6 +119,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [cost-of-a-room.md](cost-of-a-room.md) | A room has no hot spot. A napping partner loses 0.9 dB, and huge pages save little. |
 | [delay.md](delay.md) | A frame's delay by stage. An earlier look by the gateway wins 10 ms, and waits as a patch. |
 | [calm-nodes.md](calm-nodes.md) | Calm nodes skip a little work. Sleeping through others' plans saved too little for its risk, and compiling a node's Python costs a fifth more. |
+| [resting-streams.md](resting-streams.md) | Resting streams are a tenth of a room. The guard's small numpy calls become kernels, and a faster Python gains nothing. |
 | [gateway-cost.md](gateway-cost.md) | A steady gateway wakes seldom, and the lab's relay is in C. |
 | [copier.md](copier.md) | A child of the proxy copies live sound, and decides nothing. |
 | [separate-speed.md](separate-speed.md) | `separate` does less work, on several cores. |

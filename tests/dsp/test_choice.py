@@ -3,18 +3,13 @@
 import numpy as np
 import pytest
 
-from micmesh.dsp import native
 from micmesh.dsp.guard.choice import LEDGER, Outlooks, Prices
 from micmesh.dsp.guard.judge import Verdict, verdicts_on
 from micmesh.dsp.mwf.network import FILTERED, PASSTHROUGH, SILENCE
 
+pytestmark = pytest.mark.usefixtures("each_choice")
+
 OWN_VOICE, ANOTHER_VOICE = [0.02, 0.8, 0.2], [1e-3, 1e-3, 1.0]  # the errors of the three options
-
-
-@pytest.fixture(autouse=True, params=["natives", "twins"])
-def _kernel_and_twin(request, monkeypatch):
-    """A node runs the one, and training the other."""
-    monkeypatch.setattr(native, "natives", getattr(native, request.param))
 
 
 class Stream:

@@ -18,6 +18,8 @@ from micmesh.dsp.primitives.highpass import highpass
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ
 from micmesh.lab.training.filter.solo import SoloGuard
 
+pytestmark = pytest.mark.usefixtures("each_choice")
+
 
 def outlook_of(errors: list[float], risks: list[float]) -> Outlook:
     return Outlook(logit(risks)[:, None], np.log(errors))
