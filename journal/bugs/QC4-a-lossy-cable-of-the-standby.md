@@ -9,6 +9,7 @@ Found by: a tester of the core.
 **Cause.** Beats go by TCP, so a retransmission is a silence. The twin asks a proxy whether its own cable works, and a lossy cable lets most pings pass. `Pulse` measures irregularity by the times of sending, which loss leaves even, so the patience never grows.
 
 **Fix.** A beat that comes late counts as [the twin's own stall](../who-leads.md), and so lengthens its wait. A leader that was deposed while the cable held its words up is told so, and bears with as much.
+As real processes, 50 s at 5% loss then had 2, 1 and 2 takeovers, with 0, 2 and 14 late frames. The code before had at least six in one run.
 
 **Open.** The first such silence can still move the room, and the gateway with the lossy cable then keeps it. So can a word that TCP must repeat twice.
 To depose a leader that is heard on the radio only if it, or a proxy, says that it serves nobody would end that. It needs a new word, and was not tried.

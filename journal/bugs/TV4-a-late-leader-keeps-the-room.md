@@ -12,7 +12,7 @@ In the venue, three rooms whose gateway was on a slow machine had 1.8 to 8.8% la
 **Cause.** No verdict looks at late frames. And each stall that the leader survives protects it: `Pulse.patience_s` becomes four times that stall. Who leads at the start is a lottery.
 
 **Fix.** [The two gateways' stalls are weighed against each other](../who-leads.md). A well twin replaces a leader at the first stall that would make a frame late.
-A leader whose beats go on while its loop is starved (KU26) is replaced for its late frames, after about ten seconds. The start is still a lottery, which these rules then put right.
+A leader whose beats go on while its loop is starved (KU26) is replaced for its late frames, after 6 to 10 s. The start is still a lottery, which these rules then put right.
 
 **Cost.** A load that goes with the lead and makes a tenth of the frames late now moves the room, for nothing, once in ten minutes.
 

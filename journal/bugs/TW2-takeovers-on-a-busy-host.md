@@ -11,8 +11,8 @@ With 100 listeners and a saturated gateway, one power cut was followed by two mo
 
 **Cause.** For its first 30 ms a stall looks like a power cut, and a twin that waits longer makes a frame late. Beats came from a Python thread, so every wait for the interpreter's lock was such a stall.
 
-**What is fixed.** [Beats come from a native thread](../false-takeovers.md), and go on through a second of a busy loop. A twin allows for four times their worst recent delay, and does not count a silence through which it slept itself.
-If both gateways were frozen for over a second, the standby deposed the leader as they woke (TW2a). The slow way now leaves out the time that it slept. A twin also [allows the leader four times its own stalls](../no-better.md).
+**What is fixed.** [Beats come from a native thread](../false-takeovers.md), and go on through a second of a busy loop. A twin does not count a silence through which it slept itself.
+If both gateways were frozen for over a second, the standby deposed the leader as they woke (TW2a). The slow way now leaves out the time that it slept. A twin also [bears with what it has lately done itself](../who-leads.md), which it measures at every beat.
 
 **Open.** The first time that the leader's whole process stands still for over 30 ms while the twin's does not. Nothing can tell that from a frozen leader, which must be replaced within that time.
 The same holds for a loop that loses its processor in the middle of a write to the wire. And once, in seed 3857 of the explorer at 11c85775, a twin took over 3.4 s after every node had rebooted.

@@ -68,3 +68,11 @@ def test_so_does_a_brief_overload() -> None:
             hold_up_the_loops(room, leaders_seat(room), for_s=0.3, every_s=0.5)
         room.run(10)
         assert not causes
+
+
+def test_and_one_that_is_over_though_its_frames_were_very_late() -> None:
+    with settled_room() as (room, causes):
+        for _ in range(2):
+            hold_up_the_loops(room, leaders_seat(room), for_s=0.9, every_s=1.1)
+        room.run(10)
+        assert not causes

@@ -12,7 +12,7 @@ from micmesh.gateway.twin.stalls import Stalls
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.starvation import Starvation
 from tests.gateway.staff import listening_from_boot
-from tests.gateway.test_split_rooms import cut_off_from_the_archive, standby_seat, with_a_proxy_on_each_side
+from tests.gateway.test_split_rooms import cut_off_from_the_archive, split, standby_seat, with_a_proxy_on_each_side
 from tests.gateway.test_twins import has_a_twin, late_since, paired_room
 
 pytestmark = pytest.mark.virtual
@@ -35,11 +35,11 @@ def stall_the_leader(room: StubbedRoom, *stalls_s: float, every_s: float = 0.3) 
 
 
 def stall_it_between_two_frames(room: StubbedRoom, for_s: float) -> None:
-    """The stall begins just as every stream has had a frame, so that the next ones are not yet due."""
-    while room.frames[-1][1] > room.now - 0.02:
-        room.run(0.001)
-    published = len(room.frames)
-    while len(room.frames) < published + len(room.cast):
+    """The stall begins while every stream's last frame is under 175 ms old, so that no next one is nearly due."""
+    for _ in range(3000):
+        latest = [frame for frame, _ in room.frames[-len(room.cast) :] if frame.captured_at > room.now - 0.175]
+        if len({frame.stream for frame in latest}) == len(room.cast):
+            break
         room.run(0.001)
     stall_the_leader(room, for_s)
 
@@ -111,6 +111,19 @@ def test_hiccups_that_make_no_frame_late_cost_neither_a_takeover_nor_time_at_a_f
 
 
 @pytest.mark.slow
+def test_nor_do_they_once_that_leader_has_been_frozen_and_is_the_twin() -> None:
+    with paired_room(loss=0) as (room, causes):
+        stall_it_between_two_frames(room, 0.06)
+        stall_the_leader(room, 2.8, every_s=5)
+        room.strike(do="pause", target="standby", for_s=0.04)
+        room.run(6)
+        killed_at = room.now
+        room.strike(do="kill", target="gateway")
+        room.run(1)
+        assert causes == ["silent", "silent"] and not late_since(room, killed_at)
+
+
+@pytest.mark.slow
 def test_in_a_starved_room_it_is_still_the_twin_that_takes_over() -> None:
     with paired_room(loss=0) as (room, causes), a_starved_room():
         stall_the_leader(room, *GROWING_STALLS_S)
@@ -133,6 +146,19 @@ def test_a_twin_that_keeps_dozing_through_a_silence_still_acts_in_time(is_starve
             room.world.set_paused(twin, False)
             room.run(0.02)
         assert causes == ["silent"]
+
+
+@pytest.mark.slow
+def test_a_split_that_comes_while_a_twin_bears_with_a_silence_still_stops_it() -> None:
+    with paired_room(loss=0, nodes=12) as (room, causes):
+        for _ in range(2):
+            room.strike(do="pause", target="standby", for_s=0.12)
+            room.run(0.3)
+        room.strike(do="pause", target="gateway", for_s=0.33)
+        room.run(0.3)
+        split(room, nodes_with_the_leader=9, for_s=2)
+        room.run(1)
+        assert not causes
 
 
 @pytest.mark.slow

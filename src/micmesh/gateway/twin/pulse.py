@@ -7,6 +7,7 @@ from micmesh.gateway.twin.words import Beat, Report
 from micmesh.orders.ledger import DRIFT
 
 _LONGEST_HABIT_S = FAULT_S - 0.01
+_LONGEST_STALL_S = 1.0  # a leader that was silent for longer had failed
 
 
 class Pulse:
@@ -20,12 +21,15 @@ class Pulse:
         self.behind_s = math.inf  # the leader's clock, with the quickest trip of a word
         self.leaders_stalls, self.own_stalls = Stalls(), Stalls()
         self.is_given_up = False  # the twin has taken over in the present silence
+        self._was_only_a_stall = False  # that silence. The leader is then told its stalls, as the next twin.
         self._sent_at = -math.inf
 
     def start_over(self) -> None:
         """For another connection, whose far end may have another clock."""
         self.alive_at_s, self.behind_s, self._sent_at = -math.inf, math.inf, -math.inf
         self.is_given_up = False
+        if not self._was_only_a_stall:
+            self.leaders_stalls = Stalls()
 
     def hear(self, word: Beat | Report, now_s: float) -> None:
         if self.is_given_up:
@@ -42,5 +46,6 @@ class Pulse:
     def _note_the_fatal_silence(self, now_s: float) -> None:
         """It counts as the deposed leader's stall even if it was the cable's, which would else depose the next too."""
         self.is_given_up = False
+        self._was_only_a_stall = now_s < self.alive_at_s + _LONGEST_STALL_S
         silent_s = min(now_s - self.alive_at_s, _LONGEST_HABIT_S)
         self.leaders_stalls.note(silent_s, self.alive_at_s + silent_s)
