@@ -28,6 +28,22 @@ So the coordinator keeps who was present at each look, and the gateway's request
 - A slot with one sketch was first marked as unseen. [CN1](bugs/CN1-first-words-at-one-phone.md) says why that lost.
 - Short holes in the track were first kept pending only while the fetcher had them in hand. A wait for microphones emptied that hand, and a successor never had them in it.
 
+## Ending the wait
+
+The wait held up a meeting whose microphones were simply collected first ([ND10](bugs/ND10-microphones-that-are-collected-before-the-close.md)). The costs below are from before this was added.
+
+| Option | Verdict |
+|---|---|
+| A stopping node says farewell | Chosen. It is no guess, but does nothing for a power switch. The last 3 s before it wait for nobody either, or the track's last half second would hold the meeting up. |
+| Any microphone that is not dead stands for the room | Not built. A desk that carries the podium is not dead, and would lose every question from the floor. |
+| Drop microphones that fall silent one by one, as in dynamic voting | Not built. A failing access point drops them so too, and silence is no evidence. |
+| **Microphones stand in for those whose speech they have heard well** | Chosen. The room track scores every microphone anyway. |
+| Make a provisional track, and replace it | Not built, as above. |
+
+"Well" was first a score of 7 dB, in pieces whose best had 15. But scores are means over bands and slots, weighted by voicing, so only 6 to 9 of 65 pieces counted. It is now half the best score, in pieces whose best has 8 dB.
+In samples of three simulated rooms, the far microphones had about 0.7 of the best score at 6 by 5 m, 0.3 to 0.5 at 12 by 9 m, and 0.1 to 0.3 at 24 by 16 m. How much speech a tracker finds at just a half was not measured.
+The 45 s outlast the outages that first showed the loss, so those still get their best microphones.
+
 ## What it costs
 
 - While a span waits, the gateway is behind, so the nodes in reach write their sound to their disks. That lasts until the microphones are back or marked as off, and for at most 42 minutes after the moment.

@@ -29,6 +29,20 @@ Two talkers who spoke for 6 s each got no stream in the jam, though nameless rem
 **Fix.** After 10 s with no head, every purse opens and nothing more is counted. That undoes the count for long jams, in which [DB2](DB2-a-jam-filled-resting-streams.md) is thus back: a missing talker is the worse bug.
 In that room of real processes, 0.1 s of the 29 were then in no stream of their talker's. That was one run, and the misses of a long jam were not measured. A talker can still lack a jam's first 10 s.
 
-**Left to try.** Owe the talker what was left out, and fetch it after the jam.
+**The words of those 10 s are now fetched after the jam.** The gateway notes each frame that a shut purse leaves out with no head's word, by the talker's track.
+When the second look detects speech at that track, another talker's bare microphone no longer counts as carrying it. So it becomes a remark, which is linked to that talker at once, and is in their file of an export. No purse opens for it.
 
-**Test.** `tests/gateway/test_purses.py::test_with_no_head_a_spent_talker_who_speaks_has_a_stream_again`, whose case of 2 s is an expected failure.
+In four turns of two scripted rooms, with 140 kbps for 9.5 s, three were in no file of their talker's before, and none after. At 200 to 350 kbps, 11 runs lost no turn in the first place.
+`benchmarks/misses.py` played twelve rooms with two jams, with the voices for development: 850000 to 850003, 850005 to 850007, 850011, 850012, and 850015 to 850017. Seven gave the same line.
+
+| | Misses | Without room 850003 | Ghosts | Unlinked | Wrong links | Gain | Degraded | Late |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before | 1,025 | 802 | 22 | 23 | 14 | | | |
+| After | 815 | 802 | 23 | 20 | 13 | 0.0 ± 0.1 dB more | 0.4 points more | 0.3 points more |
+
+Room 850003's fall is probably chance, since a fetch shifts the radio's draws. So may be room 850001's loss of 0.6 dB, with 10% of frames late where 5% were. It was not run on real processes.
+
+**What is left.** The talker still has no *live* stream for up to 10 s. The remark has a nameless stream's id, and its words are in the others' bare microphones too, as at ec6774fb.
+A successor has no such notes. A remark whose microphone has mostly another voice stays nameless.
+
+**Tests.** `tests/gateway/test_words_behind_a_shut_purse.py`, and `tests/gateway/test_purses.py::test_with_no_head_a_spent_talker_who_speaks_has_a_stream_again`, whose case of 2 s is an expected failure.
