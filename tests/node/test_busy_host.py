@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from benchmarks.busy_host import Host, on_a_busy_host
-from micmesh.dsp.primitives.units import Samples
+from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.events import Event, Frame, Saved
 from micmesh.lab.emulation.equipment import SoundCard
 from micmesh.lab.emulation.microphone import LabMicrophone
@@ -17,7 +17,8 @@ from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.node import Node
 from micmesh.node.settings import NodeSettings
-from micmesh.protocol.messages import Topic
+from micmesh.protocol.messages import Topic, inbox_topic
+from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Effect, Send
 from tests.node.toy_room import ToyRoom
 
@@ -45,6 +46,7 @@ class Sound:
 class Seen:
     events: list[Event] = field(default_factory=list)
     sent: Counter[int] = field(default_factory=Counter)  # datagrams of frames, by the second
+    sent_ahead: Counter[int] = field(default_factory=Counter)  # and of one microphone's, to the gateway
     pairs: dict[int, int] = field(default_factory=dict)  # how many heads the plan had, by the second
 
     def frames(self, seconds: range = range(DURATION_S)) -> list[Frame]:
@@ -74,6 +76,8 @@ def played(load: float = 0.55, kills_the_leader: bool = False) -> Seen:
         def count(_: int, effect: Effect) -> None:
             if isinstance(effect, Send) and effect.topic == Topic.FRAMES:
                 seen.sent[int(rig.world.now_s)] += 1
+            elif isinstance(effect, Send) and effect.topic == inbox_topic(GATEWAY_ID) and len(effect.datagram) > 200:
+                seen.sent_ahead[int(rig.world.now_s)] += 1
 
         rig.world.before_effect.append(count)
         for second in range(1, DURATION_S):
@@ -89,6 +93,11 @@ def test_the_room_keeps_both_heads_and_they_send_each_others_frames_only_while_i
     assert {seen.pairs[second] for second in STALLED_S} == {2}
     assert seen.copies(STALLED_S) > 1.25
     assert max(seen.copies(CALM_S), seen.copies(CALM_AGAIN_S)) < 1.15
+
+
+def test_a_speakers_reference_goes_on_sending_ahead_while_the_room_stalls() -> None:
+    seen = played()
+    assert sum(seen.sent_ahead[second] for second in STALLED_S) > 0.5 * len(STALLED_S) / SLOT_S
 
 
 def test_a_room_that_fills_what_its_host_leaves_still_sheds_a_head() -> None:

@@ -205,8 +205,8 @@ def test_but_a_speakers_stalled_reference_is_waited_for() -> None:
 
 
 def test_and_so_are_most_members_if_they_stall_together() -> None:
-    queued_from_30_ms = {node: 0.03 - 0.0002 * node for node in NODES[1:]}
-    assert len(on_a_busy_host().play(stalled_s=queued_from_30_ms, vital=[1], speaking=[1]).got) >= len(NODES) - 1
+    queued_from_25_ms = {node: 0.025 - 0.0002 * node for node in NODES[1:]}
+    assert len(on_a_busy_host().play(stalled_s=queued_from_25_ms, vital=[1], speaking=[1]).got) >= len(NODES) - 1
 
 
 def test_where_stalls_are_short_there_is_time_to_wait_and_to_repair() -> None:

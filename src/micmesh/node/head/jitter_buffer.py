@@ -41,8 +41,8 @@ _QUEUE_S = 0.008  # more than fine signals make
 _OVERDUE_SPREADS = 6.0
 _RECENT_SIGNALS = 9
 # Where stations stall. See journal/covering-stalls.md.
-_KEPT_PER_STALL = 1.2  # of the budget, which is left for the stalls on a frame's way to the client
-_WAIT_PER_SIGNAL_S = 0.0015  # that is missing: so a few are not waited for, and a whole machine's are
+_KEPT_PER_STALL = 2.0  # of the budget, which is left for the stalls on a frame's way to the client
+_WAIT_PER_SIGNAL_S = 0.001  # that is missing: so a few are not waited for, and a whole machine's are
 _STALLED_MARGIN_S = 0.008
 
 
