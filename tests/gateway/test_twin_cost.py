@@ -1,6 +1,7 @@
 """What a twin hears and how often it steps, in a stubbed room on virtual time."""
 
 from collections import Counter
+from itertools import pairwise
 from unittest.mock import patch
 
 from micmesh.gateway.core import Gateway
@@ -8,6 +9,7 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.simulator.hosting import HostedGateway
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Signal
+from micmesh.protocol.timesync.follower import Follower
 from tests.gateway.test_twins import paired_room
 
 
@@ -54,3 +56,15 @@ def test_a_twin_hears_every_sender_while_its_leader_is_off_the_air() -> None:
         room.strike(do="partition", target="gateway", for_s=0.2)
         assert senders_heard(room, twin, 0.5) == of_the_leader
         assert not causes
+
+
+def test_a_twin_that_has_yet_to_find_room_time_keeps_asking_for_it_promptly() -> None:
+    with paired_room(loss=0) as (room, _), patch.object(Follower, "confirm", return_value=False):
+        room.strike(do="kill", target="standby", for_s=0.1)
+        room.run(2)
+        twin = twin_of(room)
+        assert twin.pairing and twin.pairing.mirror and not twin.time.locked
+        with patch.object(twin.time, "step", side_effect=twin.time.step) as step:
+            room.run(1)
+    times_s = [call.args[0] for call in step.call_args_list]
+    assert max(later - earlier for earlier, later in pairwise(times_s)) < 0.05
