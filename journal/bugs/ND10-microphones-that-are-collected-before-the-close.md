@@ -16,6 +16,7 @@ Each moment waits for 42 minutes. On virtual time it was then saved, with a whol
 | Real processes, six microphones | Saved after the close | The next meeting | Speech that the export lacks |
 |---|--:|--:|---|
 | Four are stopped | 3 s | 1 s | None |
+| Four cards of a host are unplugged | 4 s | 4 s | None |
 | Four lose their power | 41 s | 3 s | None |
 | Four are cut off for 90 s, and are back only afterwards | 17 s | | None |
 | All are stopped, beside three wired nodes; five runs | 1 to 4 s in three | | What came after the stop, which it names |
