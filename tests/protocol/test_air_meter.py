@@ -85,6 +85,14 @@ def test_what_is_worth_least_gives_way_first_and_all_comes_back(kbps: int, state
     assert room.state == (True, True, True, 0)
 
 
+def test_a_quarter_of_a_second_that_fills_the_radio_is_answered_before_the_window_shows_it() -> None:
+    room = Room()
+    room.play(2, 2500)
+    room.play(0.3, 4000)
+    assert room.meter.kbps < 3500
+    assert room.controller.level == 2
+
+
 def test_live_traffic_makes_room_for_repairs_that_have_waited_a_second() -> None:
     room = Room()
     room.play(2, 3560)

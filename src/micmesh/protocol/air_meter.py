@@ -24,6 +24,9 @@ _LOOSE_FOR_S = 1.0
 _FULL_KBPS = 3500  # in the window, or in its last batch: repairs wait
 _LONGEST_WAIT_S = 1.0  # and then live traffic makes room for them
 _LEVELS_KBPS = (3600, 3720, 3840)  # in the window, from which each congestion level is asked for
+# A radio of 4 Mbps carries no more than that, and what waits in its queue is not heard yet. So this much in the last
+# batch means that more is being offered.
+_SATURATED_KBPS, _SATURATED_LEVEL = 3800, 2
 _TELL_EVERY_S, _URGE_EVERY_S = 0.25, 0.04  # a report may be lost
 _LONGEST_REPORT_S = 1.5 * STARVED_BATCHES * BATCH_SLOTS * SLOT_S
 _UNHEARD_SLOTS = 3 * BATCH_SLOTS  # with a shorter memory, one spell of loss would look like a burst
@@ -50,6 +53,7 @@ class _Sender:
 class AirMeter:
     def __init__(self) -> None:
         self.kbps = 0.0  # over the last window
+        self._batch_kbps = 0.0  # over the last batch
         self.is_full = False
         self.free_at_s = -math.inf  # no repair may go sooner
         self._bytes = defaultdict[int, int](int)  # by period
@@ -83,12 +87,14 @@ class AirMeter:
         for old in [each for each in self._bytes if not period - _WINDOW_PERIODS <= each <= period]:
             del self._bytes[old]
         self.kbps = self._kbps_in(_WINDOW_PERIODS)
-        self.is_full = max(self.kbps, self._kbps_in(_BATCH_PERIODS)) > _FULL_KBPS
+        self._batch_kbps = self._kbps_in(_BATCH_PERIODS)
+        self.is_full = max(self.kbps, self._batch_kbps) > _FULL_KBPS
         if self.is_full:
             self.free_at_s = now_s + _PERIOD_S
         else:
             self._had_room_at_s = now_s
-        if self.kbps > (_LOOSE_KBPS if now_s < self._tight_until_s else _TIGHT_KBPS):
+        tight_kbps = _LOOSE_KBPS if now_s < self._tight_until_s else _TIGHT_KBPS
+        if self.kbps > tight_kbps or self._batch_kbps > _SATURATED_KBPS:
             self._tight_until_s = now_s + _LOOSE_FOR_S
 
     def take_shortage(self, level: int, now_s: float) -> AirShortage | None:
@@ -96,6 +102,8 @@ class AirMeter:
         if now_s >= self._tight_until_s:
             return None
         needed = bisect(_LEVELS_KBPS, self.kbps)
+        if self._batch_kbps > _SATURATED_KBPS:
+            needed = max(needed, _SATURATED_LEVEL)
         if now_s > self._had_room_at_s + _LONGEST_WAIT_S:
             needed = max(needed, 1)
         every_s = _URGE_EVERY_S if needed > level else _TELL_EVERY_S
