@@ -50,7 +50,7 @@ def short_meeting(name: str = "aspen") -> ScriptedRoom:
 @pytest.fixture
 def only_servers_mark(monkeypatch: pytest.MonkeyPatch) -> None:
     """The client's own mark would hide a gateway's missing one."""
-    monkeypatch.setattr("micmesh.client.lateness.LateMarker.marked", lambda _, event, __: event)
+    monkeypatch.setattr("micmesh.client.lateness.LateMarker.marked", lambda _, event, *__: event)
 
 
 @pytest.mark.usefixtures("only_servers_mark")

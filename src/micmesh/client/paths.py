@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import time
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, aclosing
@@ -57,7 +58,7 @@ class Paths:
         marker = LateMarker()
         async with aclosing(self._both_paths() if has_several else self._one_path()) as events:
             async for event in events:
-                yield marker.marked(event, self._clock())
+                yield marker.marked(event, self._clock(), time.time())
 
     async def _both_paths(self) -> AsyncGenerator[Event, None]:
         waiting, has_news, has_room = deque[Event](), asyncio.Event(), asyncio.Event()
