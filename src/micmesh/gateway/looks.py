@@ -16,6 +16,7 @@ _REMEMBERED_FRAMES, _REVIEW_EVERY_FRAMES = 256, 16
 _FIRST_GUESS_AGE_S = 0.158
 _LEAST_APART_S, _MOST_APART_S = 0.004, 0.012
 _BRIEF_GATHERING_S = 0.008
+_OVERDUE_S = 0.01  # after the first look
 _URGENT_AGE_S = 0.18
 _EARLY_S = 0.002  # an event loop counts in whole milliseconds, and may wake the gateway that much too soon
 _PAST_S = 0.001  # so that it is not woken just before a frame is given up
@@ -31,6 +32,11 @@ class Looks:
         self._came_ages_s = deque([_FIRST_GUESS_AGE_S], maxlen=_REMEMBERED_FRAMES)
         self._noted = 0
         self._ages_s = self._usual_ages_s()
+
+    @property
+    def overdue_age_s(self) -> float:
+        """A frame that has not come by then is well behind the others."""
+        return min(self._ages_s[0] + _OVERDUE_S, HEADLESS_AGE_S)
 
     def note(self, came_age_s: float) -> None:
         """Takes the age at which a head's frame arrived, or infinity if it was given up."""
