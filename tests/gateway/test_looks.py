@@ -13,6 +13,11 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Frame
 from micmesh.protocol.starvation import Starvation
+from tests.gateway.stories import gateway_missing
+
+
+def always_starved(starvation: Starvation, _: float) -> None:
+    starvation.is_starved = True
 
 
 def waits_s(room: StubbedRoom, seconds: float) -> dict[int, list[float]]:
@@ -87,3 +92,22 @@ def test_a_starved_gateway_holds_frames_that_came_early_no_longer_than_a_calm_on
         with patch.object(Starvation, "is_room_starved", True):
             starved_s = median_age_s()
     assert starved_s < calm_s + 0.01
+
+
+def test_a_starved_gateway_asks_a_stalled_heads_partner() -> None:
+    def is_stalled(sender: int, _: int, at_s: float) -> bool:
+        return sender == head and at_s % 0.5 < 0.15
+
+    with StubbedRoom(nodes=10, talkers=2, loss=0) as room:
+        room.run(4)
+        plan = room.gateway._context.plans.newest
+        assert plan and plan.pair
+        head, since = plan.published[0].head, room.now
+        with (
+            patch.multiple(Starvation, is_room_starved=True, _update=always_starved),
+            gateway_missing(room, is_stalled),
+        ):
+            room.run(3)
+    frames = [frame for frame, _ in room.frames if frame.captured_at > since]
+    assert len(frames) > 80
+    assert not any(frame.degraded or frame.late for frame in frames)

@@ -89,3 +89,11 @@ def test_a_starved_gateway_steps_four_times_a_slot_and_once_just_as_a_fallback_i
     assert len(steps_s) == pytest.approx(41, abs=1)
     due_s = frame_start_s(1001) + STARVED_FALLBACK_AGE_S
     assert any(0 < at_s - due_s < 0.002 for at_s in steps_s)
+
+
+@pytest.mark.parametrize(("late_s", "one_in", "margin_s"), [(0.012, 2, 0.012), (0.012, 20, 0), (0.08, 5, 0)])
+def test_frames_are_given_up_sooner_for_oversleeps_that_are_common_and_short(late_s, one_in, margin_s):
+    punctuality = Punctuality()
+    for wake in range(200):
+        punctuality.note(wake / 50, wake / 50 + (0 if wake % one_in else late_s))
+    assert punctuality.oversleep_s == pytest.approx(margin_s)
