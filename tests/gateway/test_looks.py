@@ -68,16 +68,16 @@ def test_a_slot_takes_few_looks_whenever_its_frames_come(usual_age_s: float) -> 
     looks, ages_s = Looks(), [usual_age_s + 0.001 * offset_ms for offset_ms in range(-4, 4)]
     for age_s in ages_s * 32:
         looks.note(age_s)
-    first_s = looks.next_at_s(0, 0.236, 0.1)
+    first_s = looks.next_at_s(0, [0.236], 0.1)
     assert first_s == pytest.approx(usual_age_s, abs=0.002)
-    assert max(ages_s) <= looks.next_at_s(0, 0.236, first_s) < first_s + 0.005
+    assert max(ages_s) <= looks.next_at_s(0, [0.236], first_s) < first_s + 0.005
 
 
 def test_a_missing_frame_is_looked_for_just_as_it_is_given_up() -> None:
     looks, ages_s = Looks(), [0.1]
-    while ages_s[-1] < 0.236:
-        ages_s.append(looks.next_at_s(0, 0.236, ages_s[-1]))
-    assert ages_s[-1] < 0.238
+    while ages_s[-1] < 0.233:
+        ages_s.append(looks.next_at_s(0, [0.229, 0.233], ages_s[-1]))
+    assert ages_s[-2:] == pytest.approx([0.23, 0.234])
     assert len(ages_s) < 11
 
 

@@ -4,6 +4,7 @@ It looks at the ages by which most frames have lately come, in a calm room and i
 as many steps whether its frames come close together or far apart. See journal/looks.md.
 """
 
+import math
 from collections import deque
 from collections.abc import Sequence
 
@@ -45,14 +46,14 @@ class Looks:
         if self._noted % _REVIEW_EVERY_FRAMES == 0:
             self._ages_s = self._usual_ages_s()
 
-    def next_at_s(self, captured_at: float, give_up_age_s: float, now_s: float) -> float:
+    def next_at_s(self, captured_at: float, give_up_ages_s: Sequence[float], now_s: float) -> float:
         """Returns when to look next for the frames that were captured then."""
         age_s = now_s - captured_at
         if age_s < self._ages_s[0] - _EARLY_S:
             return captured_at + self._ages_s[0]
         usual_s = [look_s for look_s in self._ages_s if look_s > age_s + _EARLY_S]
-        limits_s = [limit_s + _PAST_S for limit_s in (give_up_age_s, _LAST_AGE_S) if limit_s > age_s]
-        return captured_at + min([*usual_s, *limits_s, age_s + _MOST_APART_S])
+        looks_at_s = captured_at + min([*usual_s, age_s + _MOST_APART_S])
+        return min(looks_at_s, give_up_at_s(captured_at, give_up_ages_s, now_s))
 
     def may_gather(self, captured_at: float, looks_at_s: float) -> bool:
         """Returns whether frames wait until that look for the rest of their slot.
@@ -71,6 +72,12 @@ class Looks:
         for age_s in later_s:
             ages_s.append(max(age_s, ages_s[-1] + _LEAST_APART_S))
         return ages_s
+
+
+def give_up_at_s(captured_at: float, give_up_ages_s: Sequence[float], now_s: float) -> float:
+    """Returns when a frame that is awaited next reaches one of those ages or its last chance, or else infinity."""
+    limits_at_s = (captured_at + age_s for age_s in (*give_up_ages_s, _LAST_AGE_S))
+    return min((at_s + _PAST_S for at_s in limits_at_s if at_s > now_s), default=math.inf)
 
 
 def urgent_look_at_s(wakes_s: Sequence[float], captured_at: float, now_s: float) -> float:
