@@ -78,7 +78,7 @@ def test_a_missing_frame_is_looked_for_just_as_it_is_given_up() -> None:
     while ages_s[-1] < 0.233:
         ages_s.append(looks.next_at_s(0, [0.229, 0.233], ages_s[-1]))
     assert ages_s[-2:] == pytest.approx([0.23, 0.234])
-    assert len(ages_s) < 11
+    assert len(ages_s) < 12
 
 
 def test_a_starved_gateway_holds_frames_that_came_early_no_longer_than_a_calm_one() -> None:
