@@ -1,4 +1,4 @@
-*Current. The aim was 25 ms. [A patch](delay.patch) wins about 10, and is not applied: see [why](#why-it-was-taken-back).*
+*Current for the stages. [looks.md](looks.md) has replaced the earlier look, which [this patch](delay.patch) made for the code of its day.*
 
 # A frame's delay, stage by stage
 

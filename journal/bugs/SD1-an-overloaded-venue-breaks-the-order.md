@@ -24,7 +24,7 @@ With those two given less (niceness 14), five rooms had 143 `order_unmarked` and
 Only filtered frames can break this promise, and in those venues 0.5.0 had three times as many as 0.4.1. The rest of the factor of 30 was not traced. Since 0.5.0 a crowd's nodes [give way](../crowded-machines.md), which may have moved the queue from the gateways to the one reader.
 
 **Fix.** The proxy marks at 250 ms. The Python client marks a frame as it hands it over (`client/lateness.py`). Neither needs the room's clock: each takes the quickest frame to have come in no time.
-That left one frame unmarked at 255 ms, so the client's own date now decides a close case, if the frame was surely held up. RERUN
+That left one frame unmarked at 255 ms, so the client's own date now decides a close case, if the frame was surely held up. The same overload then had none, in one run with 44% of its frames late.
 
 **What the check still sees.** The recorder uses that client, so `order_unmarked` now judges what a Python reader gets. The servers' own marks are judged by the audit's plain WebSocket readers, and by `tests/gateway/test_live_api.py`, which turns the client's mark off.
 
