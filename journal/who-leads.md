@@ -79,7 +79,7 @@ And a twin with rare stalls remembers them for a minute, so it meets a real fail
 
 ## The explorer
 
-`micmesh explore --stalls` adds spells of stalls of either gateway, or both, to the schedules of `--twins`. It played 700 from the seeds 410000 and 411000, and `--twins` played up to 300 from 412000, before a roll call was ever repeated.
+`micmesh explore --stalls` adds spells of stalls of either gateway, or both, to the schedules of `--twins`. It played 700 from the seeds 410000 and 411000, and `--twins` played 300 from 412000, before a roll call was ever repeated. After that, 150 with stalls from 413000 broke no promise.
 Other changes have shifted these seeds since.
 
 | Seed | What the checker said | What happened |
