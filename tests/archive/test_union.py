@@ -331,7 +331,7 @@ def test_copies_that_someone_else_erases_while_they_are_read_are_not_taken_for_r
 
     with patch.object(rig.union, "hot_listing", listing_and_then_erasing):
         rig.scrub_for(10)
-    assert not lacking and rig.scrubber.rot_found_at < 0 and not rig.scrubber.lost
+    assert not lacking and rig.scrubber.rot_found_at < 0 and not rig.scrubber.lost_since(0)
 
 
 @pytest.mark.parametrize("left", ["an unfinished write", "a late segment that is erased"])

@@ -18,7 +18,7 @@ PATHS = [Path(micmesh.__file__).parent.joinpath(*part.split(".")) for part in PA
 SOURCES = [path for it in PATHS for path in (it.rglob("*.py") if it.is_dir() else [it.with_suffix(".py")])]
 PURE_MODULES = {
     *("bisect", "collections", "contextlib", "dataclasses", "enum", "functools", "hashlib", "heapq", "itertools"),
-    *("array", "copy", "math", "operator", "random", "re", "statistics", "struct", "types", "typing", "zlib"),
+    *("array", "cmath", "copy", "math", "operator", "random", "re", "statistics", "struct", "types", "typing", "zlib"),
     *("constriction", "cryptography", "msgspec", "numpy", "scipy"),
 }
 READERS_OF_SHIPPED_FILES = {"importlib", "pathlib"}  # dsp loads its weights and its C kernels
