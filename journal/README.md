@@ -113,6 +113,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [coordinator-cost.md](coordinator-cost.md) | The tracker's and identity's arithmetic is native. |
 | [crowded-machines.md](crowded-machines.md) | With hundreds of nodes on a machine, the lab gives each the priority of its role. What still makes a venue collapse. |
 | [one-ladder.md](one-ladder.md) | One controller picks how much a starved room does. Priorities by role helped, but were unsafe. |
+| [covering-stalls.md](covering-stalls.md) | Stolen time is no load, a stalled head waits briefly, and both heads of a pair send every frame. |
 | [roles.md](roles.md) | Roles follow each node's speed, link and power, and shedding follows the load. |
 | [native-routine.md](native-routine.md) | A calm node takes its steps in C, and wakes Python for news. |
 | [node-cost.md](node-cost.md) | A node steps only what is due, and opens routine datagrams natively. |
