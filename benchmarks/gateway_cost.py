@@ -3,6 +3,7 @@
     python benchmarks/gateway_cost.py --speech DIR --out runs/cost [--freezes 20]
 
 It plays one lively room of 60 nodes and 8 talkers as real processes. It wants four quiet cores.
+See journal/twin-cost.md.
 """
 
 import argparse

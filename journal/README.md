@@ -142,6 +142,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [speech-once.md](speech-once.md) | Speech that no head gave to a talker is exported once. |
 | [one-leader.md](one-leader.md) | Only the side of a split with most of the nodes goes on. |
 | [mirror.md](mirror.md) | A standby mirrors its leader by wire, and takes over within a frame. |
+| [twin-cost.md](twin-cost.md) | A twin sleeps through the radio, says its term first, and spares the nodes a takeover's aftermath. |
 | [false-takeovers.md](false-takeovers.md) | A twin calls the roll before it takes over, and a leader's beats need no interpreter. |
 | [two-versions.md](two-versions.md) | A station hears the protocol's versions next to its own, and negotiates nothing. |
 | [no-better.md](no-better.md) | A twin weighs each fault of its leader against its own radio, cable and stalls. |

@@ -1,6 +1,6 @@
 # TV1: In a large room, a takeover's first frames are late
 
-State: open
+State: partly fixed
 
 Also: VE2, KU14, WD14
 
@@ -11,6 +11,10 @@ In the check of the promises, a twin was late at 7 of 18 lone faults, by up to 4
 
 **Cause.** The twin waits until a frame is 200 ms old. Its own loop then takes 13 ms to lead, 5 to say so, and 26 to answer a resume of eight streams. In a room of 60 all that takes about 100 ms.
 
-**Left to try.** Count back from the deadline. A prototype that decided at 150 ms made no first frame late in six freezes of 16 nodes, and takes over at more short stalls. Say the term before the first step, and serve the resumes before any work for the archive.
+**Fix.** The twin says its term before the first step, and then leaves its event loop to the resumes. Its roll call begins 45 ms before the verdict.
+It no longer has every node write its sound to disk, which made a second wave of late frames.
+On four crowded cores, 10 of 21 freezes in a room of 60 made no frame late, against none before. The median was 8 late frames, against 23. [twin-cost.md](../twin-cost.md) has every run.
 
-**Test.** None. The time goes into the twin's own work, for which virtual time charges nothing.
+**What is left.** The aim was 16 of 20 on quiet cores, and never over 16 frames. No quiet cores were to be had. A freeze just before the leader publishes still leaves too little time, and some frames are late as the frozen leader starts afresh on the same cores.
+
+**Test.** `tests/gateway/test_takeover_work.py` holds the order of the work, and what the nodes are spared. What is left has none, since virtual time charges nothing for work.

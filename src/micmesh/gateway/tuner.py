@@ -1,4 +1,4 @@
-"""Which topics a gateway hears, and which of them wake it.
+"""Which topics a gateway hears, and which of them wake it. See journal/twin-cost.md.
 
 A twin needs only what would make its first frames: the heads' frames, and the references' signals as fallbacks. It
 hears the rest again as soon as its leader's radio is in doubt, since it must then compare the two radios.

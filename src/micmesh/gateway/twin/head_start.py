@@ -1,4 +1,4 @@
-"""The moments after a takeover, which belong to the clients that resume.
+"""The moments after a takeover, which belong to the clients that resume. See journal/twin-cost.md.
 
 A resume takes a dozen turns of the gateway's event loop, and a new leader would do a whole step in each. So once its
 first frames are out it does nothing, and asks the archive nothing, until the next frames need it.
