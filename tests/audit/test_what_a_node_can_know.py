@@ -22,6 +22,7 @@ PURE_MODULES = {
     *("constriction", "cryptography", "msgspec", "numpy", "scipy"),
 }
 READERS_OF_SHIPPED_FILES = {"importlib", "pathlib"}  # dsp loads its weights and its C kernels
+MAPPER_OF_MEMORY = Path(micmesh.__file__).parent / "dsp/native/__init__.py"  # it maps no file
 
 
 def imports_of(path: Path) -> set[str]:
@@ -34,6 +35,7 @@ def test_a_node_imports_nothing_that_reaches_the_host_or_the_lab() -> None:
     assert len(SOURCES) > 40
     for path in SOURCES:
         allowed = PURE_MODULES | (READERS_OF_SHIPPED_FILES if "dsp" in path.parts else set())
+        allowed |= {"mmap"} if path == MAPPER_OF_MEMORY else set()
         foreign = {name for name in imports_of(path) if not name.startswith(tuple(f"micmesh.{p}" for p in PACKAGES))}
         assert {name for name in foreign if name.partition(".")[0] not in allowed} == set(), path
 
