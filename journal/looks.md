@@ -59,7 +59,7 @@ Near the deadline about 3% of the frames that are still awaited come in each mil
 
 **The partner.** A starved gateway asked the stalled head itself, at 190 ms. It now asks the partner 10 ms after its first look, or at 190 ms for a silent stream. That takes about 10 kbps. One reception's fullest second rose from 3,618 to 3,917 kbps in one run, and was 3,593 in the next.
 
-**The last resort.** As real processes, two in three of the frames that left after 235 ms were late at the client. Most left at 241, at the look after their last resort was due. That age now has a look of its own. Its gain was not measured, and these three changes have run as real processes only in an overloaded venue.
+**The last resort.** As real processes, two in three of the frames that left after 235 ms were late at the client. Most left at 241, at the look after their last resort was due. That age now has a look of its own. Its gain was not measured, and these three changes have no fair run as real processes. Two were tried while other programs filled the cores. In one, three rooms got 1.5 cores and published next to nothing. In the other, one room had a median of 204 ms.
 
 ## What stands in the way
 - **The gateway's own stalls.** With stalls of 25 ms, a frame that comes at 160, 180 or 200 ms is late in 0.6, 1.3 or 2.9% of cases, whenever the gateway looks. The replay gave 2.1% with the most looks that it tried, and 2.6% with the fewest. So 1% needs earlier frames, or giving them up at about 190 ms, which would degrade a further sixth of them.
