@@ -36,6 +36,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [loudspeakers.md](loudspeakers.md) | Loudspeakers are one source, and their holder is the mouth that is heard before them. The filter needs no source for them. |
 | [holders.md](holders.md) | A rest weighs what would leak in, a mouth is found over its turn, far talkers are told apart by their paths, and a desk goes round the filter. |
 | [first-words.md](first-words.md) | A stream opens with backfill, fetched before it is published; captions show each phrase once. |
+| [opening-streams.md](opening-streams.md) | A new stream's first words are hurried even in a starved room, and a node loads its nets at boot. What is left of a venue's late start. |
 | [codec.md](codec.md) | One DCT and one step a block: the filter needs the waveform, and many coarse signals beat a few fine ones. |
 | [air.md](air.md) | Nodes send in turns, heads ask again for little, and a narrow channel is met with rations. |
 | [air-ceiling.md](air-ceiling.md) | The gateway meters what a room offers, and what is worth least gives way before 4 Mbps. |
