@@ -81,7 +81,7 @@ def streams_in_the_mesh(recording: Path, folder: Path, seed: int) -> tuple[int, 
 _X5 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X5: a fourth track, and voices that are all alike")
 
 
-@pytest.mark.parametrize("seed", [pytest.param(seed, marks=_X5 if seed in (2, 9) else ()) for seed in range(1, 11)])
+@pytest.mark.parametrize("seed", [pytest.param(seed, marks=_X5 if seed == 2 else ()) for seed in range(1, 11)])
 def test_in_the_whole_mesh_each_gets_one_stream(recording: Path, tmp_path: Path, seed: int) -> None:
     """Some runs have a spare stream for longer (X5)."""
     most, spare_s = streams_in_the_mesh(recording, tmp_path, seed)
