@@ -1,4 +1,4 @@
-*Current. A room that has just split can still pass 4,000 kbps for a second. The cost in gain is known only roughly.*
+*Current. A room that has just split, or whose host stalls, can still pass 4,000 kbps for a second. The cost in gain is known only roughly.*
 
 # A ceiling on the air
 
@@ -52,7 +52,7 @@ The queue also delays the gateway's word and the heartbeat: 260 ms in the worst 
 
 **Wrong guess:** that a level may simply lapse. A room that fits only at level 3 then jumped to 0 and overshot. It now falls one level at a time.
 
-With all the rules (f69be22b), the eight receptions and the babble peaked at 3,388 to 3,796 kbps in 40 s. Their gain was not measured against the same commit without the meter.
+With all the rules (f69be22b), the eight receptions and the babble peaked at 3,388 to 3,796 kbps in 40 s. Against the parent of 7b4a8cad the receptions gained +0.30 ± 0.20 dB, with 11 misses for 5. Other changes lie between the two.
 
 ## Faults
 These are from before the last two rules above. Four crowded rooms had a standby, and a head and the leader were killed.
@@ -66,6 +66,7 @@ These are from before the last two rules above. Four crowded rooms had a standby
 | Babble is cut in half for 12 s | 4,289; with the silent nodes counted, 4,026 and 4,116 |
 
 ## What is open
+- Reception 710009 of `benchmarks.stalled_rooms` offers 4,045 kbps with all the rules. It was not traced.
 - A split ([L12](bugs/L12-over-4-mbps-for-a-second.md)). The far side hears no gateway, and goes on at full rates for 1.7 s.
 - No room ran as real processes. The meter takes about 1.5 ms of a gateway's second, in a loop on a busy machine.
 - `RepairBudget` still estimates live traffic from the nodes' reports, to set its rate. The meter could replace that.

@@ -1,6 +1,6 @@
 # KU21: With no fault, a room can offer over 4 Mbps for a second
 
-State: fixed
+State: partly fixed
 
 Also: VE5
 
@@ -14,6 +14,8 @@ A crowd's fine signals leave little air, and each new talker's first words then 
 Each of their fallbacks was two fine signals, too long for a datagram. The gateway coded it anew, so it had to send it to the keepers whole.
 
 **Fix.** The gateway [meters the air](../air-ceiling.md), and hedges, repairs and the senders' rates give way in turn. Keepers code such a fallback anew for themselves.
+
+**What is left.** With 20% of its time stolen, reception 710009 of `benchmarks.stalled_rooms` still offers 4,045 kbps, where it offered 4,262. That second was not traced, and has no test.
 
 **Test.** `tests/gateway/test_air_ceiling.py`, whose two rooms offered 4,721 and 4,062 kbps without the fix. `tests/protocol/test_air_meter.py`, and
 `tests/node/test_keeper.py::test_a_fallback_that_was_coded_anew_need_not_cross_the_air_again`.
