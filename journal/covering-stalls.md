@@ -25,8 +25,10 @@ Ten rooms of 60 s that no choice was tuned on, except that the last lever was so
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | 8fe20517 | -4.8 | 2.8 | 5.3 | 2.2 | 6.1 | -20.1 | 1.0 | 4.7 | 3.9 | 5.4 |
 | acfed589 | -0.4 | 5.1 | 9.3 | 5.1 | 8.6 | -9.4 | 5.2 | 9.1 | 8.2 | 7.0 |
+| acfed589, with no stalls | 5.6 | 9.7 | 13.8 | 11.1 | 13.7 | -17.9 | 11.7 | 9.8 | 12.1 | 12.6 |
 
 That is 4.1 dB more, with a standard error of 0.8. Every frame was saved. The aims of 11 dB and 1% were missed.
+The sixth room, a keynote, fails with no stalls too, with 99 misses and a ghost. That was not traced. The other nine gain 3.0 dB before and 6.3 after, against 11.1 with no stalls, and have 14, 32 and 5 misses.
 **There are more misses.** Of the 60, 52 are in two rooms that also had ghosts. Other stalled runs had such a burst now and then, of 23, 58 and 113, each in one room. They were not traced.
 
 Eight calm rooms, seeds 700000 to 700007, gave the same figures with the heads' brief wait and second copy as without: 11.06 dB and one miss. No lever acts unless a station is woken late.
