@@ -83,6 +83,9 @@ It took up to 3.7 s to find the time, against 1.1 s, and the next freeze found n
 Three more runs, at 122470d9, shared their cores with a run of all the tests at the same priority, so their nodes got half of what they needed. Of their 21 takeovers 13 had late frames, up to 274, and up to 656 more were late after the wake.
 Nine went the slower way, seven of them in a room that had gone to the floor and gave few frames. That was not traced. The twins took 39, 48 and 79%.
 
+The script that first showed TV1, with 16 nodes, could only be run beside those tests too. Twice its room was overloaded and it gave no verdict. Then 5 of 6 takeovers were late, and then 2 of 4.
+8fe20517 had 2 of 4, on cores that became free meanwhile. **So that script shows no gain, and must be run again on quiet cores.**
+
 ### Other failures cost no more
 
 The gateway's faults of `scenarios/one-failure.toml`, 9 s apart, in the same room with seeds 311 and 312. Late frames are counted for 5 s.
