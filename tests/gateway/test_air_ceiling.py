@@ -20,11 +20,11 @@ _SENDERS = range(16)  # the stubs use no others
 
 
 @contextmanager
-def crowded_room() -> Iterator[StubbedRoom]:
+def crowded_room(nodes: int = _NODES, sketch_bytes: int = _SKETCH_BYTES) -> Iterator[StubbedRoom]:
     """Long sketches stand for all that makes a real crowd's traffic heavier than that of the stubs."""
     with (
-        StubbedRoom(_NODES, _TALKERS) as room,
-        patch.object(sketcher, "sketch", lambda blocks: [bytes(_SKETCH_BYTES) for _ in blocks]),
+        StubbedRoom(nodes, _TALKERS) as room,
+        patch.object(sketcher, "sketch", lambda blocks: [bytes(sketch_bytes) for _ in blocks]),
     ):
         yield room
 
@@ -54,5 +54,17 @@ def test_a_crowd_keeps_to_the_ceiling_while_a_new_gateway_fetches_what_was_misse
         room.strike(do="kill", target="gateway", for_s=3)
         room.run(12)
         assert peak_kbps(room) < 4000
+        last = [frame for frame, _ in room.frames if frame.captured_at > room.now - 1 and not frame.late]
+        assert len({frame.stream for frame in last}) == _TALKERS
+
+
+def test_a_room_whose_live_traffic_fills_the_air_still_catches_up_after_an_outage() -> None:
+    """AM1: nothing was fetched, so no frame ever came again. These long sketches stand for those of 200 nodes."""
+    with crowded_room(nodes=72, sketch_bytes=300) as room:
+        room.strike(do="radio", kbps=20_000, for_s=60)
+        room.run(4)
+        room.strike(do="partition", target="gateway", for_s=2)
+        room.run(9)
+        assert room.gateway._context.budget.meter.kbps > 3500
         last = [frame for frame, _ in room.frames if frame.captured_at > room.now - 1 and not frame.late]
         assert len({frame.stream for frame in last}) == _TALKERS

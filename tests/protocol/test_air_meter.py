@@ -131,3 +131,27 @@ def test_one_false_report_takes_nothing_from_a_calm_room() -> None:
         room.meter.hear(Heard(9, Sketches(0, (), 0, 0, 10**7), room.now_s), 100)
         room.play(0.256, 2500)
     assert not room.told
+
+
+@pytest.mark.parametrize("kbps", [3560, 3660, 4500])
+def test_repairs_do_not_wait_for_room_that_live_traffic_never_makes(kbps: int) -> None:
+    """AM1: the sketches of 180 nodes fill the air at every level that the meter asks for."""
+    room = Room()
+    room.play(2, 3000)
+    room.play(3, kbps)
+    for _ in range(20):
+        room.play(0.5, kbps)
+        has_hedges, may_repair, may_look_again, level = room.state
+        assert may_repair
+        assert may_look_again
+        assert not has_hedges
+        assert level >= 1
+
+
+def test_repairs_wait_again_once_the_air_has_had_room() -> None:
+    room = Room()
+    room.play(2, 3000)
+    room.play(4, 3660)
+    room.play(1, 3000)
+    room.play(0.9, 3660)
+    assert room.state == (False, False, False, 1)

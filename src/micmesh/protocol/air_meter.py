@@ -22,7 +22,8 @@ _WINDOW_PERIODS = 2 * _BATCH_PERIODS  # a second is two of these, and what overs
 _TIGHT_KBPS, _LOOSE_KBPS = 3400, 3000  # in the window. Hedges stop at the first, and take less than the difference.
 _LOOSE_FOR_S = 1.0
 _FULL_KBPS = 3500  # in the window, or in its last batch: repairs wait
-_LONGEST_WAIT_S = 1.0  # and then live traffic makes room for them
+_MAKE_ROOM_AFTER_S = 1.0  # of their waiting: live traffic is then cut
+_LONGEST_WAIT_S = 2.0  # and if that made no room, they take their least share, since sound must be saved in any room
 _LEVELS_KBPS = (3600, 3720, 3840)  # in the window, from which each congestion level is asked for
 # A radio of 4 Mbps carries no more than that, and what waits in its queue is not heard yet. So this much in the last
 # batch means that more is being offered.
@@ -54,7 +55,7 @@ class AirMeter:
     def __init__(self) -> None:
         self.kbps = 0.0  # over the last window
         self._batch_kbps = 0.0  # over the last batch
-        self.is_full = False
+        self.is_full = False  # and repairs are to wait
         self.free_at_s = -math.inf  # no repair may go sooner
         self._bytes = defaultdict[int, int](int)  # by period
         self._senders = defaultdict[int, _Sender](_Sender)
@@ -88,11 +89,11 @@ class AirMeter:
             del self._bytes[old]
         self.kbps = self._kbps_in(_WINDOW_PERIODS)
         self._batch_kbps = self._kbps_in(_BATCH_PERIODS)
-        self.is_full = max(self.kbps, self._batch_kbps) > _FULL_KBPS
+        if has_room := max(self.kbps, self._batch_kbps) <= _FULL_KBPS:
+            self._had_room_at_s = now_s
+        self.is_full = not has_room and now_s < self._had_room_at_s + _LONGEST_WAIT_S
         if self.is_full:
             self.free_at_s = now_s + _PERIOD_S
-        else:
-            self._had_room_at_s = now_s
         tight_kbps = _LOOSE_KBPS if now_s < self._tight_until_s else _TIGHT_KBPS
         if self.kbps > tight_kbps or self._batch_kbps > _SATURATED_KBPS:
             self._tight_until_s = now_s + _LOOSE_FOR_S
@@ -104,7 +105,7 @@ class AirMeter:
         needed = bisect(_LEVELS_KBPS, self.kbps)
         if self._batch_kbps > _SATURATED_KBPS:
             needed = max(needed, _SATURATED_LEVEL)
-        if now_s > self._had_room_at_s + _LONGEST_WAIT_S:
+        if now_s > self._had_room_at_s + _MAKE_ROOM_AFTER_S:
             needed = max(needed, 1)
         every_s = _URGE_EVERY_S if needed > level else _TELL_EVERY_S
         if needed <= max(self._told_level, level) and now_s < self._told_at_s + every_s:
