@@ -138,6 +138,20 @@ def test_nothing_is_played_of_the_old_history_that_comes_after_a_break() -> None
     assert not play(marked, 67)
 
 
+@pytest.mark.parametrize("longer_s", [0.2, 0.4, 2])
+def test_an_output_whose_way_has_grown_longer_for_good_is_soon_whole_again(longer_s: float) -> None:
+    """From 3 s on every frame is marked late, by the proxy or by the output's own client (BS1)."""
+    random = Random(0)
+    frames = on_time(replace(frame("1", slot, slot), active=float(not 150 < slot < 210)) for slot in range(400))
+    arrivals = [(at_s + longer_s + random.uniform(0, 0.03) if at_s > 3 else at_s, each) for at_s, each in frames]
+    mixer = Mixer(0)
+    for at_s, each in arrivals:
+        while mixer.due_at_s < at_s:
+            mixer.read()
+            assert mixer.due_at_s < 17 or mixer.behind_s == {"1": 0}
+        mixer.receive(replace(each, late=at_s > 3), at_s)
+
+
 def test_a_stream_whose_end_was_missed_is_forgotten() -> None:
     mixer = Mixer(0)
     mixer.receive(frame("1", 0, 0), 0.14)
