@@ -1,14 +1,20 @@
 """The proxy marks a frame that has grown old on its way from the gateway, and changes nothing else."""
 
+import asyncio
+import time
 from random import Random
 from unittest.mock import Mock
 
+import aiohttp
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
 from micmesh.events import Clear, Frame, Saved, from_message, to_message
 from micmesh.gateway.api.outlet import Outlet
 from micmesh.proxy.copier.lateness import LateMarker
+from tests.gateway.scripted_room import free_access, proxy
 
 FRAME = Frame("aspen", "1", 0, 1, (1,), (), 1, False, False, 1024, "", 0, 0)
 
@@ -56,3 +62,29 @@ def test_a_frame_that_left_early_is_marked_as_soon_as_it_is_past_its_deadline() 
         sent = on_the_wire(to_message(replace(FRAME, captured_at=1.8e9 + at_s - 0.14, emitted_at=1.8e9 + at_s)))
         marks.append(b'"late":true' in marker.passed(sent, 77.0 + at_s + held_s))
     assert marks == [False, False, True]
+
+
+def test_a_running_proxy_marks_for_a_client_that_marks_nothing_itself() -> None:
+    """The second frame is a minute older than the first. No wait decides, so a busy machine changes nothing."""
+
+    async def as_a_gateway(request: web.Request) -> web.WebSocketResponse:
+        socket = web.WebSocketResponse()
+        await socket.prepare(request)
+        for seq, at in enumerate([time.time() + 60, time.time()]):
+            await socket.send_bytes(to_message(replace(FRAME, seq=seq, captured_at=at - 0.14, emitted_at=at)))
+        await socket.receive()
+        return socket
+
+    async def story() -> list[object]:
+        gateway, outer = web.Application(), free_access()
+        gateway.router.add_get("/v1/rooms/aspen/live", as_a_gateway)
+        async with (
+            TestServer(gateway) as inner,
+            proxy({"aspen": str(inner.make_url(""))}, outer),
+            aiohttp.ClientSession(outer.url) as session,
+            session.ws_connect("/v1/rooms/aspen/live") as socket,
+        ):
+            frames = [from_message(await socket.receive_bytes()) for _ in range(2)]
+        return [isinstance(frame, Frame) and frame.late for frame in frames]
+
+    assert asyncio.run(asyncio.wait_for(story(), 60)) == [False, True]
