@@ -1,7 +1,8 @@
 """A starved tracker skips slots. Whatever waits for a second look at them must not wait for the shortage to end."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from unittest.mock import Mock
 
 import pytest
@@ -20,17 +21,23 @@ STARVED_FROM_S, WAITS_S = 8, 90
 Story = Callable[[StubbedRoom], float]  # it returns the time up to which all must be saved
 
 
-def live_frames(story: Story, seed: int) -> list[Frame]:
+@contextmanager
+def starved_room(seed: int) -> Iterator[StubbedRoom]:
     """Each node waits 50 ms for a processor, and each refresh of either tracker takes half a second."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(stubs._ScriptedHead, "overload", Mock(), raising=False)
         stall(patch, seed, (STARVED_FROM_S, math.inf), 0.05, 0.5, [(Coordinator, "_refresh"), (PlaceFinder, "refresh")])
         with StubbedRoom(talkers=1, standby_gateway=True) as room:
-            until = story(room)
-            since = room.now
-            room.run(WAITS_S)
-            assert room.node(0)._plans.starvation.is_room_starved
-            assert room.gateway.owed_from >= until
+            yield room
+
+
+def live_frames(story: Story, seed: int) -> list[Frame]:
+    with starved_room(seed) as room:
+        until = story(room)
+        since = room.now
+        room.run(WAITS_S)
+        assert room.node(0)._plans.starvation.is_room_starved
+        assert room.gateway.owed_from >= until
     return [frame for frame, _ in room.frames if frame.captured_at > since + 10]
 
 
@@ -72,7 +79,20 @@ def test_a_closed_meeting_is_saved_while_the_next_one_listens() -> None:
     assert_it_is_saved_and_the_present_goes_on(close_and_open)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="KD4: in one room of eight it has none for longer")
+def has_a_stream_within_10_s(seed: int) -> bool:
+    """Returns whether the next meeting's first 10 s have a frame. The room stops as soon as they have."""
+    with starved_room(seed) as room:
+        close_and_open(room)
+        since = room.now
+        while room.now < since + WAITS_S:
+            room.run(1)
+            if any(since < frame.captured_at <= since + 10 for frame, _ in room.frames):
+                return True
+    return False
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="KD4: in one room of twelve it begins later")
 def test_the_next_meetings_talker_always_has_a_stream_within_10_s() -> None:
-    if not all(is_whole(live_frames(close_and_open, seed)) for seed in range(2, 30)):
+    """Any change of timing draws the rooms anew, so there are enough of them that one shows it."""
+    if not all(has_a_stream_within_10_s(seed) for seed in range(2, 100)):
         pytest.fail("some of that talker's frames are missing")
