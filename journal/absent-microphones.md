@@ -37,12 +37,11 @@ The wait held up a meeting whose microphones were simply collected first ([ND10]
 | A stopping node says farewell | Chosen. It is no guess, but does nothing for a power switch. The last 3 s before it wait for nobody either, or the track's last half second would hold the meeting up. |
 | Any microphone that is not dead stands for the room | Not built. A desk that carries the podium is not dead, and would lose every question from the floor. |
 | Drop microphones that fall silent one by one, as in dynamic voting | Not built. A failing access point drops them so too, and silence is no evidence. |
-| **Microphones stand in for those whose speech they have heard well** | Chosen. The room track scores every microphone anyway. |
+| After 45 s, microphones stand in for those whose speech they have heard well | [Built](absent-microphones-earshot.patch), and taken out again: it lost speech ([ND11](bugs/ND11-a-desk-stood-in-for-the-floor.md)). Who has spoken so far says nothing of who speaks next. |
 | Make a provisional track, and replace it | Not built, as above. |
 
-"Well" was first a score of 7 dB, in pieces whose best had 15. But scores are means over bands and slots, weighted by voicing, so only 6 to 9 of 65 pieces counted. It is now half the best score, in pieces whose best has 8 dB.
+In that patch, "well" was first a score of 7 dB, in pieces whose best had 15. But scores are means over bands and slots, weighted by voicing, so only 6 to 9 of 65 pieces counted. It then became half the best score, in pieces whose best has 8 dB.
 In samples of three simulated rooms, the far microphones had about 0.7 of the best score at 6 by 5 m, 0.3 to 0.5 at 12 by 9 m, and 0.1 to 0.3 at 24 by 16 m. How much speech a tracker finds at just a half was not measured.
-The 45 s outlast the outages that first showed the loss, so those still get their best microphones.
 
 ## What it costs
 

@@ -750,3 +750,7 @@ The worst were [N400](bugs/N400-too-many-streams-stopped-all-saving.md), which s
 | 5004, 5006 | A slow client was not told of the close | It was still reading when the run ended. 5006 also lost 3 live frames with three gateways' deaths, as in [X57](bugs/X57-live-frames-with-no-copy.md). |
 | 5009 | A gap of 23 s | A late client without `since=` was sent 8 older frames, which is the cost of [O260](bugs/O260-a-stream-rescued-after-a-client-read-past-it.md). |
 | 5019 | 0.4 s of a mute was heard | Its gateway was paused, and the rig takes an order with no answer for a confirmed one. |
+
+## The farewell
+
+[Its own page](breaking-the-farewell.md) has that. A desk stood in for the floor after 45 s of an outage, so that rule was taken out.

@@ -11,14 +11,12 @@ A host whose cards are unplugged waits likewise. With one card left, the next me
 **Cause.** [The wait for a quorum](../absent-microphones.md). A node that is off looks like one that is cut off, and that one would have missed the close, and would have the next meeting's sound too.
 Each moment waits for 42 minutes. On virtual time it was then saved, with a whole room track. Later meetings wait until those nodes have been silent for 82 minutes.
 
-**Fix.** [Two things now end that wait](../absent-microphones.md#ending-the-wait). A node that is stopped, or loses its sound card, says farewell. One whose power is cut is awaited for only 45 s, if those in reach have been hearing its speech well.
+**Fix.** [A farewell now ends that wait](../absent-microphones.md#ending-the-wait). A node that is stopped, or loses its sound card, says one. A rule for those whose power is cut lost speech, and was taken out again ([ND11](ND11-a-desk-stood-in-for-the-floor.md)).
 
 | Real processes, six microphones | Saved after the close | The next meeting | Speech that the export lacks |
 |---|--:|--:|---|
 | Four are stopped | 3 s | 1 s | None |
 | Four cards of a host are unplugged | 4 s | 4 s | None |
-| Four lose their power | 41 s | 3 s | None |
-| Four are cut off for 90 s, and are back only afterwards | 17 s | | None |
 | All are stopped, beside three wired nodes; five runs | 1 to 4 s in three | | What came after the stop, which it names |
 
 Three more waits lay behind the first. The gateway took the nodes that were left for a minority, and held the last second for 30 s. A stream's hole waited for nodes that had said farewell.
@@ -26,13 +24,13 @@ And with one node left, repeats to that lone keeper took all the spare air, so t
 
 **What is left.** These still wait, for 42 minutes or until the nodes are marked as off. A moment that waits has no room track meanwhile.
 
-- Most microphones lose their power, and the rest have not shown that they hear the room: there was no speech, the hall is large, or none is left.
-- The gateway restarts before the meeting is saved. Neither farewells nor scores are stored.
+- Most microphones lose their power.
+- The gateway restarts before the meeting is saved. Farewells are not stored.
 - Every microphone stops within seconds of a talker's first words, which only they have as a remark. That was the other two of those five runs; one was traced.
 - A phone's node, or a card's behind the bridge, says no farewell, since its device may still have sound.
 
 With only one node left, a meeting that has streams is not saved until a second is back, since a `saved` names two. Its export has the room track meanwhile.
 
-**Cost.** An outage of over 45 s in a small room is now made from the microphones in reach, and not from the best. Up to 3 s before a farewell come from the others too, or are a gap. A node takes 0.12 s longer to stop.
+**Cost.** Up to 3 s before a farewell come from the other microphones, or are a gap. A node takes 0.12 s longer to stop.
 
-**Tests.** `tests/gateway/test_earshot.py`, and the last five of `tests/gateway/test_later_meetings.py`. A power cut with no speech to go by is an expected failure there.
+**Tests.** The last five of `tests/gateway/test_later_meetings.py`. A power cut is an expected failure there, and in `tests/gateway/test_standing_in.py`.

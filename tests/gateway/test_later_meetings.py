@@ -66,9 +66,7 @@ def test_a_successor_waits_for_them_in_a_meeting_that_opens_while_they_are_still
         assert not Moments([(opened_s + 1, closed_s - 1)]) - spans_of(room.served())
 
 
-_NO_EVIDENCE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="ND10: with no speech to go by, a node with no power looks cut off"
-)
+_NO_POWER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="ND10: a node with no power looks cut off")
 
 
 def switch_off(room: TrackedRoom, nodes: range, *, says_farewell: bool, **keys: float) -> None:
@@ -80,7 +78,7 @@ def switch_off(room: TrackedRoom, nodes: range, *, says_farewell: bool, **keys: 
         room.strike(do="kill", target=node, **keys)
 
 
-@pytest.mark.parametrize("says_farewell", [True, pytest.param(False, marks=_NO_EVIDENCE)], ids=["stopped", "no power"])
+@pytest.mark.parametrize("says_farewell", [True, pytest.param(False, marks=_NO_POWER)], ids=["stopped", "no power"])
 @pytest.mark.parametrize("meeting", ["that meeting", "the next"])
 def test_microphones_that_are_collected_before_the_close_hold_nothing_up(meeting: str, says_farewell: bool) -> None:
     with TrackedRoom(nodes=6) as room:

@@ -9,7 +9,6 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.gateway.earshot import Earshot
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.orders.facts import Note
@@ -23,8 +22,7 @@ PATIENCE_S = SPOOL_S - 3 * 60.0  # then a moment is taken from the nodes that ar
 _RECORDS_FOR_S = 40 * 60.0  # a node that hears no gateway
 _STARTING_S = 3.0  # after an order to listen, by when a microphone has sent some sound
 _SKETCHED_WITHIN_S = 1.0
-_OUTAGE_S = 45.0  # for so long even microphones that others can stand in for are awaited, since they sound better
-_RESTART_S = 5.0  # and for so long one that has said farewell
+_RESTART_S = 5.0  # for so long a node that has said farewell is still awaited
 _LAST_MOMENTS_S = 3.0  # before a farewell: the room track had yet to fetch those, and takes them from the others
 _NOTE = "microphones"
 
@@ -39,8 +37,7 @@ class Attendance:
     """The leader's reconciler has it follow the room."""
 
     def __init__(self, time: Timekeeper, received: ReceiveBuffer, listening: ListeningAnnouncer) -> None:
-        self.earshot = Earshot()  # the room track teaches it
-        self.excused: set[int] = set()  # silent nodes that have said farewell, or for which others stand in
+        self.excused: set[int] = set()  # silent nodes that have said farewell
         self._time = time
         self._received = received
         self._listening = listening
@@ -89,9 +86,7 @@ class Attendance:
                 microphones = self._recorded_in(ledger, listening.label_at(int(first))) & expected
                 started_at_s = self._time.local_s(first * SLOT_S)
                 microphones -= {node for node in microphones if self._left_before(node, started_at_s)}
-                covered = self._covered(microphones, now_s)
-                self.excused |= covered
-                whole = _Listened(max(first, self._oldest_slot), stop, frozenset(microphones - covered))
+                whole = _Listened(max(first, self._oldest_slot), stop, frozenset(microphones))
                 self._spans += self._cut_at_the_farewells(whole)
 
     def _slots_of_the_farewells(self, now_s: float) -> dict[int, float]:
@@ -106,11 +101,6 @@ class Attendance:
         cuts = sorted({slot for slot in self._last_slots.values() if span.first_slot < slot < span.stop_slot})
         parts = pairwise([span.first_slot, *cuts, span.stop_slot])
         return [_Listened(first, stop, span.microphones - self.left_by(first)) for first, stop in parts]
-
-    def _covered(self, microphones: set[int], now_s: float) -> set[int]:
-        """Returns those that have long been silent, and whose speech the others in reach hear well."""
-        absent = {node for node in microphones if now_s > self._silent_since_s(node) + _OUTAGE_S}
-        return self.earshot.covered(absent, microphones & self._in_reach(now_s)) if absent else set()
 
     def _silent_since_s(self, node: int) -> float:
         return max(self._received.heard_at_s.get(node, -math.inf), self._began_at_s)

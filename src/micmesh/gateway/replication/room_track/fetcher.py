@@ -202,8 +202,6 @@ class Fetcher:
         for number in islice(due, MOST_FRAMES_ASKED // PIECE_SLOTS):
             piece = self._pieces[number]
             if piece.node is None:
-                if not (piece.surveys or piece.failures):
-                    self._context.attendance.earshot.note(piece.scores_db)
                 piece.node = self._chooser.choose(
                     {node: db for node, db in piece.scores_db.items() if node in in_reach}
                 )
