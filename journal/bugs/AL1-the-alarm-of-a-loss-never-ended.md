@@ -8,6 +8,6 @@ Found by: a tester of [this release](../testers-0.5.1.md), by reading.
 
 **Cause.** The scrubber only ever added to its count.
 
-**Fix.** It keeps each page's count, with when it last found that. The alarm lasts an hour from then. `micmesh archive verify` and an export still name the frames.
+**Fix.** It keeps each page's count, with when it last found that. The alarm lasts four days from then. It was first an hour, but the damaged copies are removed, so a loss is found only once, and one in the night was over before anybody looked. `micmesh archive verify` and an export still name the frames.
 
 **Test.** `tests/archive/test_damage_alarm.py`.

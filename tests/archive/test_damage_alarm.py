@@ -10,7 +10,7 @@ from micmesh.lab.emulation.memory_archive import at_once
 from tests.gateway.scripted_room import ScriptedRoom
 
 
-def test_it_counts_each_segment_once_and_lasts_an_hour() -> None:
+def test_it_counts_each_segment_once_and_outlasts_a_long_weekend() -> None:
     """AL1."""
     room = ScriptedRoom()
     room.begin("1")
@@ -30,5 +30,5 @@ def test_it_counts_each_segment_once_and_lasts_an_hour() -> None:
         return [text for _, text in archive_care._troubles(archive, scrubber)]
 
     assert "1 segments were damaged on every archive server" in troubles_after(0)
-    assert troubles_after(1800) == ["1 segments were damaged on every archive server"]
+    assert troubles_after(4 * 86400 - 1800) == ["1 segments were damaged on every archive server"]
     assert not troubles_after(1900)

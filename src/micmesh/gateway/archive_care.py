@@ -19,7 +19,7 @@ from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.web.alarms import Alarm, Alarms
 
 _BEHIND_SEGMENTS = 64
-_ROT_SHOWN_S, _LOSS_SHOWN_S = 600.0, 3600.0
+_ROT_SHOWN_S, _LOSS_SHOWN_S = 600.0, 4 * 86400.0  # a loss is found only once, and maybe on a holiday
 _EXPIRE_EVERY_S = 15.0
 _KEEP_EVERY_S = 0.5
 _ASK_MOVERS_EVERY_S = 5.0
