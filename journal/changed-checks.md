@@ -1282,3 +1282,8 @@ Each was compared with ec6774fb by a tester who wrote none of them. The counts a
 | `gateway/test_owed_sound.py` gives the spools 10 s more | **Easier,** and held as JD1 only for a killed gateway. At ec6774fb seeds 2 and 3 fail the old demand too, and seed 1 passes. |
 | `node/test_starvation.py`, no spool in a stall | Held, as KD3. Two seeds must still pass. At ec6774fb a node writes in 2 of the seeds from 3 to 12. |
 | `gateway/test_starved_second_look.py` takes the late share over four rooms | **Easier** for any one room, which may now pass 10%, and no expected failure holds that. Stricter on saving. That the talker has all its frames is asked of the first room, as before. |
+
+## After the gateway's earlier looks
+- `test_links.py`, the second talker after a reboot: its set-up demands that the two are found over 2 s apart, which held by the luck of its seed (1.8 to 2.6 s in five seeds at 8fe20517). The second now begins at 16.0 s, not 15.5. No assertion changed.
+- `test_found_by_the_promise_check.py`: PR5's expected failure resumes 0.2 s after the takeover. The case that resumes at once now passes, and stays.
+- `test_slow_keepers.py` has two more seeds ([SK1](bugs/SK1-slow-disks-could-stop-saving-for-good.md)), and its mock says that the air is not full.

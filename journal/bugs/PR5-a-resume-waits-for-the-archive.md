@@ -30,3 +30,4 @@ A proxy gives `saved=` for a client that came to it with no position, and cannot
 **Not traced.** At the ninth takeover `steady` waited 13 s, in a split room whose archive was away. The recorder itself waited 0.18, 0.30 and 1.5 s at three of the 28.
 
 **Test.** `tests/gateway/test_found_by_the_promise_check.py::test_a_twins_frames_wait_for_no_summary_of_the_archive`. Its last case is an expected failure. It passes with `saved=`, and at a first takeover.
+A client that resumes at once no longer waits, since a new leader [asks the archive nothing in its first 50 ms](../twin-cost.md). So the failing case resumes after 0.2 s.

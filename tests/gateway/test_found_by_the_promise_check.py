@@ -113,13 +113,23 @@ def test_a_takeover_with_no_frames_is_stored_though_the_announcement_had_space_o
 WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="PR5: its frames wait for the archive")
 
 
-@pytest.mark.parametrize(("only_from", "takeovers"), [(False, 2), (True, 1), pytest.param(True, 2, marks=WAITS)])
-def test_a_twins_frames_wait_for_no_summary_of_the_archive(only_from: bool, takeovers: int) -> None:
+@pytest.mark.parametrize(
+    ("only_from", "takeovers", "away_s"),
+    [
+        (False, 2, 0),
+        (False, 2, 0.2),
+        (True, 1, 0),
+        (True, 1, 0.2),
+        (True, 2, 0),
+        pytest.param(True, 2, 0.2, marks=WAITS),
+    ],
+)
+def test_a_twins_frames_wait_for_no_summary_of_the_archive(only_from: bool, takeovers: int, away_s: float) -> None:
     async def never_answered(*_: object) -> None:
         await asyncio.Event().wait()
 
     async def story() -> None:
-        reader = Reader(only_from)
+        reader = Reader(only_from, away_s)
         with ServedRoom([reader], nodes=4, talkers=1, standby_gateway=True, loss=0) as room:
             await room.serve(3)
             for _ in range(takeovers - 1):

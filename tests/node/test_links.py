@@ -115,7 +115,7 @@ def test_no_speech_comes_twice_after_such_a_reboot_though_a_second_talker_is_fou
         if not is_known:
             room.enter_context(patch.object(Handover, "recall"))
         room.run(9)
-        room.cast[1] = stubs.ScriptedTalker(15.5, math.inf, math.inf)
+        room.cast[1] = stubs.ScriptedTalker(16.0, math.inf, math.inf)
         room.strike(do="kill", target="any", count=6, for_s=1)
         room.run(2)
         room.strike(do="partition", target="gateway", for_s=9)
