@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 92
+## Open: 80
 
 | Id | What happened |
 |---|---|
@@ -37,12 +37,10 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [KU6](KU6-a-new-bridge-drops-a-lone-backlog.md) | A new bridge drops the backlog of a phone that shares no sound |
 | [KU10](KU10-an-erasure-waits-minutes-for-saving.md) | An erasure can wait minutes for saving |
 | [KU12](KU12-a-takeover-forgets-a-stray-phones-frames.md) | A gateway's failure leaves another room's talk served |
-| [KU13](KU13-a-leader-that-no-proxy-reaches.md) | A leader that no proxy reaches is not replaced |
 | [KU17](KU17-linked-streams-share-seconds.md) | Linked streams can share up to 5.6 s |
 | [KU18](KU18-frames-came-after-their-end.md) | A late joiner got a stream's frames after its `end` |
 | [KU19](KU19-the-proxys-benchmark-hangs.md) | `benchmarks.proxy_delay` gives no result for many rooms |
 | [KU20](KU20-a-hundred-listeners-and-a-chain-of-takeovers.md) | With 100 listeners, one failure became a chain of takeovers |
-| [KU21](KU21-a-room-offers-over-4-mbps.md) | With no fault, a room can offer over 4 Mbps for a second |
 | [KU23](KU23-four-untraced-answers.md) | Four wrong answers were seen once, and never traced |
 | [KU24](KU24-two-files-with-changing-rates.md) | `separate` can fail where two files' rates both change |
 | [KU27](KU27-the-labs-priorities-slow-a-mute.md) | The lab's priorities for a crowd make a mute slower |
@@ -54,7 +52,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [LT5](LT5-history-readers-delay-the-live-sound.md) | Readers of history make another client's live frames late |
 | [LT6](LT6-no-resume-after-380-streams.md) | A client that names all its streams cannot resume after about 380 |
 | [LT7](LT7-a-long-outage-loses-a-talker.md) | After a gateway's outage of 39 minutes, sound expires while other sound is fetched |
-| [ND10](ND10-microphones-that-are-collected-before-the-close.md) | Microphones that are collected before the close hold up that meeting, and the next |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
 | [OT2](OT2-an-order-that-missed-its-seal.md) | A meeting whose opening missed its seal never expires, and its deletion waits |
@@ -74,26 +71,17 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [PR4](PR4-an-announced-end-lost-its-link.md) | A takeover with no frames was forgotten, since an announcement had space only for its end |
 | [PR5](PR5-a-resume-waits-for-the-archive.md) | At a second takeover, a client that gives no `saved=` waits for the archive |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
-| [QC4](QC4-a-lossy-cable-of-the-standby.md) | A standby's lossy cable makes the two gateways change places again and again |
 | [RC4](RC4-an-erased-guest-is-heard-live.md) | An erased guest's last remark reaches live clients after the answer |
-| [SD1](SD1-an-overloaded-venue-breaks-the-order.md) | An overloaded venue sends late frames with no mark |
-| [SD2](SD2-a-starved-gateway-holds-finished-frames.md) | A starved gateway holds finished frames for 45 to 63 ms |
-| [SD3](SD3-a-head-waits-for-its-most-stalled-sender.md) | On a busy host, a head waits for its most stalled sender |
-| [SD4](SD4-a-twin-costs-as-much-as-a-leader.md) | A twin that only mirrors costs 85% of a leader |
 | [TN3](TN3-a-starved-leader-goes-on-in-a-split.md) | In a starved room, both sides of a short split publish |
 | [TN6](TN6-booted-nodes-lead-with-an-old-epoch.md) | After every node has rebooted, they follow an old epoch |
 | [TN8](TN8-a-splice-misses-a-stored-plan.md) | A spliced client misses a plan that history has |
 | [TN9](TN9-a-twin-says-saved-on-wiped-nodes.md) | A new twin's `saved` names a node that has been wiped |
-| [TV1](TV1-a-takeovers-first-frames-are-late.md) | In a large room, a takeover's first frames are late |
-| [TV2](TV2-a-hiccup-delays-the-next-takeover.md) | A hiccup of the leader delays the next takeover |
-| [TV4](TV4-a-late-leader-keeps-the-room.md) | A leader that keeps stalling keeps the room |
 | [US1](US1-first-words-fall-between-a-stream-and-a-remark.md) | A talker's first word can be in no stream |
 | [US2](US2-the-next-meetings-first-speaker.md) | The next meeting's first speaker is late, and under "Someone" |
 | [US3](US3-a-remark-is-added-to-its-own-talker.md) | A remark is added to its own talker's stream in the export |
 | [US4](US4-the-owners-token-lasts-half-a-day.md) | A link that was asked for 30 days lasts 12 hours, with no word |
 | [US5](US5-a-close-is-called-an-erasure.md) | A slow close is called an erasure |
 | [VE3](VE3-late-takeovers-link-the-wrong-talkers.md) | In a venue with late rooms and takeovers, links name the wrong talker |
-| [VE4](VE4-a-venues-first-seconds-are-late.md) | When all rooms open at once, their first seconds are late |
 | [VO1](VO1-a-like-voice-is-taken-for-a-leak.md) | A newcomer who sounds like somebody who is speaking is taken for a leak |
 | [WD4](WD4-an-erasure-waits-for-ever-for-a-dead-server.md) | An erasure never ends while one server is dead and another has restarted |
 | [WD8](WD8-plain-pcm-has-no-gate.md) | Plain PCM has other voices between its talker's turns |
@@ -102,7 +90,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 | [YP5](YP5-named-inputs-after-an-upgrade.md) | After an upgrade, a named input can still get a revoked node |
 
-## Partly fixed: 64
+## Partly fixed: 70
 
 | Id | What happened |
 |---|---|
@@ -119,6 +107,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [ED2](ED2-a-phone-was-carried-out.md) | A phone that was carried out put what it heard there into the meeting |
 | [ED3](ED3-phones-lose-an-outage.md) | Speech in an outage of the phones' Wi-Fi is lost |
 | [F4](F4-one-voice-becomes-two-people.md) | One voice that went to and fro became two people |
+| [FD1](FD1-unsaved-frames-were-called-damaged.md) | An export called frames damaged that were never saved, and whose sound it had |
 | [G2](G2-dropped-samples.md) | After a card dropped samples, 1.6 s of sound were given as another moment's |
 | [G3, A13](G3-A13-clocks-kept-their-errors.md) | A clock kept its error for ever |
 | [G8](G8-the-survey-misfires.md) | The survey took prompt cards for late ones |
@@ -132,11 +121,13 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [KN37](KN37-phones-out-of-step.md) | Phones can be out of step, and one early phone got all the others left out |
 | [KN45](KN45-a-missed-write-is-called-rot.md) | A write that missed a server was called damage |
 | [KU7](KU7-a-split-rooms-track-lacks-the-far-side.md) | A split room's track lacks the far side |
+| [KU21](KU21-a-room-offers-over-4-mbps.md) | With no fault, a room can offer over 4 Mbps for a second |
 | [L1](L1-neighbours-lose-their-streams.md) | In an echoing hall, people who sit still lose their streams |
 | [L6](L6-strangers-at-enrolment-and-ports.md) | A stranger could be approved, take new nodes, or race for a port |
 | [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
 | [N134](N134-a-dropout-lowers-the-floor.md) | One microphone that was faint for a second took away the gain of all talkers |
 | [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
+| [ND10](ND10-microphones-that-are-collected-before-the-close.md) | Microphones that are collected before the close hold up that meeting, and the next |
 | [NS2](NS2-the-host-did-not-start-on-a-full-disk.md) | The host did not start on a full disk |
 | [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
 | [O143](O143-one-of-two-talkers-lost-in-an-outage.md) | Of two people who spoke at once in an outage, one was often not captioned |
@@ -149,6 +140,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
 | [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
+| [QC4](QC4-a-lossy-cable-of-the-standby.md) | A standby's lossy cable makes the two gateways change places again and again |
 | [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
 | [RL1](RL1-a-remark-carries-a-louder-voice.md) | A remark that is made under a louder voice puts that voice under its person's name |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
@@ -157,10 +149,12 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
 | [TK4](TK4-one-talkers-file-had-anothers-turn.md) | One talker's file had another's turn |
 | [TN2](TN2-a-blip-of-the-standbys-cable.md) | A blip of the standby's own cable deposes a healthy leader |
+| [TV1](TV1-a-takeovers-first-frames-are-late.md) | In a large room, a takeover's first frames are late |
 | [TW2](TW2-takeovers-on-a-busy-host.md) | On a busy host a twin replaces a leader that has only stalled |
 | [U50](U50-a-suspended-machine.md) | A machine that was suspended took the room's time back |
 | [U52](U52-a-microphone-that-dies.md) | A microphone that dies in mid-speech takes two seconds of its talker with it |
 | [V70](V70-a-stream-waited-for-its-best-microphone.md) | A stream waited for its best microphone without end |
+| [VE4](VE4-a-venues-first-seconds-are-late.md) | When all rooms open at once, their first seconds are late |
 | [VN3](VN3-noises-get-nameless-streams.md) | Noises get nameless streams |
 | [W70](W70-alike-voices-became-one-person.md) | Two people whose voices are alike were taken for one |
 | [WK40](WK40-phones-beside-other-nodes.md) | Phones are not kept in step with other machines' nodes |
@@ -187,7 +181,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 931
+## Fixed: 945
 
 | Id | What happened |
 |---|---|
@@ -205,6 +199,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [AC10](AC10-operate-destroys-a-meeting.md) | A token for `operate` could destroy a meeting |
 | [AC11, AC14, PG10](AC11-a-close-misses-the-new-meeting.md) | Three wrong outcomes of a close |
 | [AC15](AC15-an-unnamed-stream-is-destroyed.md) | An erasure destroyed a stream that it had not named |
+| [AL1](AL1-the-alarm-of-a-loss-never-ended.md) | The alarm for segments that were damaged on every server never ended |
+| [AM1](AM1-a-full-room-never-caught-up.md) | After an outage, a room whose live traffic filled the air never sent a frame again |
 | [AR1](AR1-a-failed-sweep-was-called-done.md) | A sweep that had failed was called done |
 | [AR2](AR2-what-a-bucket-was-assumed-to-do.md) | A bucket was believed to have deleted |
 | [AR3](AR3-a-broken-listing-passed-for-whole.md) | A listing that broke off passed for whole |
@@ -240,6 +236,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [B19, K4](B19-K4-pages-of-a-silent-server.md) | A meeting that only a silent server had was read as silence |
 | [BA1](BA1-a-given-up-close-ended-the-next-meeting.md) | A close that was given up ended the next meeting |
 | [BE1](BE1-a-repeated-keep-was-confirmed.md) | A Keep that an Erase had crossed was confirmed by the next proxy |
+| [BS1](BS1-a-longer-way-chopped-an-output.md) | An output whose way had grown longer was chopped for minutes |
 | [BT1](BT1-a-deaf-leader-heard-itself.md) | A deaf leader heard itself, and so kept its place for 5 s |
 | [BT2](BT2-looped-music-was-taken-for-a-repeated-buffer.md) | `micmesh separate` took looped music, or a buzz, for a repeated buffer |
 | [BT3](BT3-one-late-input-doubled-a-recorders-microphones.md) | One spoilt file of a series made seven microphones of four |
@@ -281,6 +278,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [CN11](CN11-a-wavs-picture-became-noise.md) | A WAV's cover picture became 3 s of full-scale noise |
 | [CN12](CN12-listen-left-out-a-linked-word.md) | `micmesh listen` left out a linked word, and exited with 0 |
 | [CO1](CO1-unmarked-late-frames.md) | Frames that had waited between gateway and proxy came unmarked |
+| [CS1](CS1-clients-heard-on-after-a-close.md) | Clients heard on after a close, while it waited for a slow gateway |
 | [CV1](CV1-the-manuals-ffmpeg-trusted-any-server.md) | The manual's ffmpeg command gave its token to any server |
 | [CV2](CV2-a-client-outlived-its-cancellation.md) | A client could outlive its cancellation |
 | [CV3](CV3-a-story-hung-after-its-end.md) | A test of a real site hung after its story had ended |
@@ -397,6 +395,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [HO3](HO3-a-store-copied-from-a-living-one.md) | A store that is copied from a living server's hides that one's loss |
 | [HO4](HO4-a-standby-starts-nodes-beyond-a-split.md) | A standby started nodes beyond a split, and the leader's side refused a mute |
 | [HO5](HO5-an-older-unmute-after-a-confirmed-stop.md) | An older unmute switched nodes on after a confirmed stop |
+| [HR1](HR1-a-host-advised-an-option-that-it-lacks.md) | A host advised an option that it lacks |
 | [HS1](HS1-the-last-phone-is-blanked-for-good.md) | If only one phone came back from an outage, the room stayed deaf |
 | [HS2](HS2-held-sound-dies-with-the-bridge.md) | Sound that waits for another phone is lost if the bridge dies |
 | [HS3](HS3-the-mix-repeated-words.md) | The mix repeated scraps of a talker's words, 5 s later and 10 dB too loud |
@@ -458,6 +457,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [KU2](KU2-later-speech-stayed-served.md) | What an erased talker had said since stayed served when a remark that was linked to them was erased |
 | [KU9](KU9-an-old-command-advises-emptying-a-server.md) | An older `micmesh archive` advises emptying a server of a newer format |
 | [KU11](KU11-a-runs-copy-was-whole-with-holes.md) | The export of a run's copy was whole with holes in its room track |
+| [KU13](KU13-a-leader-that-no-proxy-reaches.md) | A leader that no proxy reaches is not replaced |
 | [L2](L2-late-senders-taken-for-a-queue.md) | A room stayed at congestion level 5 after an overload |
 | [L3](L3-a-server-takes-all-memory.md) | One flipped bit made an archive server take all memory |
 | [L4](L4-decoded-again.md) | A rescued frame that was decoded again could fail a whole export |
@@ -623,6 +623,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [ND7](ND7-a-lone-node-had-seen-everything.md) | A node that was alone said that it had seen no speech |
 | [ND8](ND8-a-later-meeting-ended-the-wait.md) | Saving a later meeting gave up an earlier one's speech |
 | [ND9](ND9-a-successor-did-not-wait-in-the-next-meeting.md) | A restarted gateway did not wait for the microphones in the next meeting |
+| [ND11](ND11-a-desk-stood-in-for-the-floor.md) | After 45 s of an outage, a mixing desk stood in for the floor |
 | [NS1](NS1-a-full-disk-undid-a-stop.md) | On a full disk, a restart of the host undid a mute or a close |
 | [NS3](NS3-a-close-after-a-boot-put-earlier-sound-in-doubt.md) | A close just after a boot put earlier sound in doubt |
 | [NS5](NS5-a-host-that-is-stopped-just-after-a-close.md) | A host that is stopped just after a close leaves a gap in that meeting |
@@ -889,6 +890,11 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [SA2](SA2-a-second-takeover-released-owed-sound.md) | A second takeover let the nodes delete sound that nobody had fetched |
 | [SA3](SA3-new-speech-was-dated-over-old.md) | After a power cut, a gateway with an old date published new speech over old |
 | [SA4](SA4-a-node-in-two-groups.md) | A fallback named another group's node under that group's epoch |
+| [SD1](SD1-an-overloaded-venue-breaks-the-order.md) | An overloaded venue sends late frames with no mark |
+| [SD2](SD2-a-starved-gateway-holds-finished-frames.md) | A starved gateway holds finished frames for 45 to 63 ms |
+| [SD3](SD3-a-head-waits-for-its-most-stalled-sender.md) | On a busy host, a head waits for its most stalled sender |
+| [SD4](SD4-a-twin-costs-as-much-as-a-leader.md) | A twin that only mirrors costs 85% of a leader |
+| [SK1](SK1-slow-disks-could-stop-saving-for-good.md) | While every node's disk was slow, saving could stop altogether |
 | [SP1](SP1-a-short-remark-was-in-no-stream.md) | A newcomer's short remark was in no stream |
 | [SP2](SP2-a-first-word-was-cut.md) | A new talker's first word was cut |
 | [SP3](SP3-a-moved-talker-was-muted.md) | The export muted a talker who had changed seats |
@@ -964,6 +970,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TR15](TR15-an-unconfirmed-correction-missed-the-feeds.md) | A correction that was stored, and not confirmed, reached no feed |
 | [TR16](TR16-a-second-captioner-repeated-unjudged-words.md) | A captioner that went on from a dead one repeated its unjudged words |
 | [TR17](TR17-a-clip-was-refused-for-no-erasure.md) | A clip or an export was refused as erased, though nothing had been |
+| [TV2](TV2-a-hiccup-delays-the-next-takeover.md) | A hiccup of the leader delays the next takeover |
+| [TV4](TV4-a-late-leader-keeps-the-room.md) | A leader that keeps stalling keeps the room |
 | [TW1](TW1-the-small-side-of-a-split-takes-over.md) | A twin on the small side of a split can take over |
 | [U1](U1-a-private-stretch-on-the-poster.md) | What was said in private appeared on the room's links |
 | [U2](U2-a-correction-missed-its-readers.md) | A correction did not reach an open meeting's readers |
