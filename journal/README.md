@@ -151,6 +151,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [writing-early.md](writing-early.md) | In a jam nodes write their sound sooner. Writing always would double what a spare costs. |
 | [breaking-the-mirror.md](breaking-the-mirror.md) | What a tester did to the mirror, the splice and the two paths on real processes, and what that found. |
 | [breaking-the-roll-call.md](breaking-the-roll-call.md) | What a tester did to the roll call, the native beats, an old node and the priorities for a crowd. |
+| [breaking-the-judge.md](breaking-the-judge.md) | What a tester did to the new judge and the short takeover on crowded cores, and why a twin of 0.5.0 went the slow way. |
 | [breaking-the-ladder.md](breaking-the-ladder.md) | What a tester did to the ladder and the filtered signals on real processes, and why priorities by role were taken back. |
 | [phones-backlog.md](phones-backlog.md) | A device keeps minutes, and sends only what has been answered. |
 | [following.md](following.md) | A recording that slips every few seconds is followed frame by frame, and short files are joined where the sound agrees. |

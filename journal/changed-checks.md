@@ -1287,3 +1287,21 @@ Each was compared with ec6774fb by a tester who wrote none of them. The counts a
 - `test_links.py`, the second talker after a reboot: its set-up demands that the two are found over 2 s apart, which held by the luck of its seed (1.8 to 2.6 s in five seeds at 8fe20517). The second now begins at 16.0 s, not 15.5. No assertion changed.
 - `test_found_by_the_promise_check.py`: PR5's expected failure resumes 0.2 s after the takeover. The case that resumes at once now passes, and stays.
 - `test_slow_keepers.py` has two more seeds ([SK1](bugs/SK1-slow-disks-could-stop-saving-for-good.md)), and its mock says that the air is not full.
+## A second reading of the tests of twins, and of the head's kernels
+
+A tester who wrote none of them compared each with 8fe20517.
+
+| Check | Verdict |
+|---|---|
+| The expected failures of TV2, TV3 and TV4, now in `gateway/test_who_leads.py` | As strict: the same stalls, waits and demands. TV4's passes on any takeover, as it did. A new test beside it asks for just one, within 2 s. |
+| KU13's, likewise | Stricter: exactly one takeover, and no other in 8 s more. |
+| QC4's lost its mark | As strict, but it plays only four blips. A cable that keeps losing packets still moves the room, and **no expected failure holds that part.** |
+| SD4's, now in `gateway/test_twin_cost.py` | Stricter: the same ratio, and at most 15 steps a second. |
+| TN9's has four readers, which resume after 0 to 0.2 s | Stricter. The old reader is among them, and a stale `saved` at any of them fails. |
+| `gateway/test_overworked_leaders.py` | Unchanged, but it **proves less than its name says.** It plays only a leader's first 10 s, and virtual time has no oversleeping, so the rule of late frames cannot fire in it. The promise was narrowed to a leader whose frames are on time. `test_late_leaders.py` plays the longer overloads. |
+| `audit/test_what_a_node_can_know.py` allows `cmath` | As strict. It is arithmetic, as `math` is. |
+| The same file allows `mmap` in `dsp/native/__init__.py` | **Easier** by that one file. Its only call maps private memory with no file, so no node learns anything by it. Nothing checks that a later call there maps no file. But all of `dsp` may already import `pathlib`. |
+| `node/test_spent_streams.py` sets a price of -1, where it replaced `are_spent` | Stricter. Every stream is still spent, and the real kernel now says so. |
+| `dsp/test_choice.py` runs on the kernel and on its twin | Stricter, by twice the cases. |
+| `dsp/test_kernels.py` also calls `fits`; `test_guard.py` and `test_guard_kernels.py` gained tests | Stricter. No limit changed. |
+| The audit's `order_takeover` | Only its words changed, by this reader: it names a host that stalls the leader as a possible cause. It excuses no more than it did. |
