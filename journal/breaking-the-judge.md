@@ -17,7 +17,7 @@ Nothing was shown to be worse than at 8fe20517.
 
 | Tried | Result |
 |---|---|
-| Eleven stories of a freeze, kill, cut or split: with a mute or a close at that moment or just after, and two failures of leaders 1 to 4 s apart | No saved frame was lost or changed, no muted sound was served, and no seam had a hole or repeated over 1 s. |
+| Eleven stories of a freeze, kill, cut or split: with a mute or a close at that moment or just after, and two failures of leaders 1 to 4 s apart | No saved frame changed, no sound from after a confirmed mute was served, and no seam had a hole or repeated over 1 s. Of saved frames, history lacked two that the close had cut through, and one that its successor repeats. |
 | Five closes, from 50 ms before a freeze or a kill to 0.5 s after it | Each export was whole, and its room track was as long as the meeting, within 0.2 s. |
 | A close between two takeovers, 0.5 s apart | The meeting was withheld until a person would settle 0.3 s of it. |
 | Four erasures, within 0.15 s of a freeze or a kill | All stood, and history had a gap for every saved frame that it lacked. Two exports were whole, and had nothing of that stream. The other two meetings were withheld for a doubt, so their room tracks were not read. |
