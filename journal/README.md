@@ -121,6 +121,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [cost-of-a-room.md](cost-of-a-room.md) | A room has no hot spot. A napping partner loses 0.9 dB, and huge pages save little. |
 | [delay.md](delay.md) | A frame's delay by stage. An earlier look by the gateway won 10 ms. |
 | [looks.md](looks.md) | A gateway looks when frames usually come, calm or starved, and gives them up sooner only for common delays. |
+| [breaking-the-cover.md](breaking-the-cover.md) | What a tester did to stalled rooms and the late marks, and how a mark had chopped an output. |
 | [calm-nodes.md](calm-nodes.md) | Calm nodes skip a little work. Sleeping through others' plans saved too little for its risk, and compiling a node's Python costs a fifth more. |
 | [resting-streams.md](resting-streams.md) | Resting streams are a tenth of a room. The guard's small numpy calls become kernels, and a faster Python gains nothing. |
 | [gateway-cost.md](gateway-cost.md) | A steady gateway wakes seldom, and the lab's relay is in C. |

@@ -1305,3 +1305,19 @@ A tester who wrote none of them compared each with 8fe20517.
 | `dsp/test_choice.py` runs on the kernel and on its twin | Stricter, by twice the cases. |
 | `dsp/test_kernels.py` also calls `fits`; `test_guard.py` and `test_guard_kernels.py` gained tests | Stricter. No limit changed. |
 | The audit's `order_takeover` | Only its words changed, by this reader: it names a host that stalls the leader as a possible cause. It excuses no more than it did. |
+
+## A second reading of the late marks, the looks and the cover of stalls
+
+The reader wrote none of these. [breaking-the-cover.md](breaking-the-cover.md) has what else it tried.
+
+| Check | Verdict |
+|---|---|
+| `order_unmarked` and `order_emitted_at`, whose recorder now marks frames itself | **Easier** for the servers: they judge what a Python reader gets. The audit's plain readers are not part of CI. The next two rows make up for it. |
+| `gateway/test_live_api.py` turns the client's mark off | As strict. A gateway that was made to mark only at 500 ms failed it. |
+| The proxy's mark | Only its marker was tested, and not that the copier calls it. `proxy/test_lateness.py` now reads a running proxy with a plain client, and failed when that call was taken out. |
+| `gateway/test_remarks.py` drops KN18's case at 11.5 s | One case fewer. It passes by luck, so neither outcome can be demanded. The case at 11.8 s still holds the bug. |
+| SD2's test moved to `gateway/test_looks.py`; `test_punctuality.py` passes an age | Stricter, as it must now pass; as strict, as the age is the old default. |
+| `node/test_jitter_buffer.py` and `test_pair.py` have new optional arguments | As strict for the old cases. The new case of members who stall together was **eased** from 30 to 25 ms when the wait was shortened. No release had it. |
+| `audit/test_echoing_room.py`, seed 9 | Stricter |
+
+The reader also changed one, which nobody else has read. KD4's expected failure asks only for a frame of the first 10 s, in 98 rooms. It asked for 98% of the next 80 s in one stream, in 28. The two other tests of that file still ask that of one room each.
