@@ -66,7 +66,7 @@ These are from before the last two rules above. Four crowded rooms had a standby
 | Babble is cut in half for 12 s | 4,289; with the silent nodes counted, 4,026 and 4,116 |
 
 ## What is open
-- Reception 710009 of `benchmarks.stalled_rooms` offers 4,045 kbps with all the rules. It was not traced.
+- Reception 710009 of `benchmarks.stalled_rooms` has offered 4,045 kbps with all the rules. [KU21](bugs/KU21-a-room-offers-over-4-mbps.md) has what that second carries.
 - A split ([L12](bugs/L12-over-4-mbps-for-a-second.md)). The far side hears no gateway, and goes on at full rates for 1.7 s.
 - No room ran as real processes. The meter takes about 1.5 ms of a gateway's second, in a loop on a busy machine.
 - `RepairBudget` still estimates live traffic from the nodes' reports, to set its rate. The meter could replace that.

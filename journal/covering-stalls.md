@@ -28,10 +28,25 @@ Ten rooms of 60 s that no choice was tuned on, except that the last lever was so
 | acfed589, with no stalls | 5.6 | 9.7 | 13.8 | 11.1 | 13.7 | -17.9 | 11.7 | 9.8 | 12.1 | 12.6 |
 
 That is 4.1 dB more, with a standard error of 0.8. Every frame was saved. The aims of 11 dB and 1% were missed.
-The sixth room, a keynote, fails with no stalls too, with 99 misses and a ghost. That was not traced. The other nine gain 3.0 dB before and 6.3 after, against 11.1 with no stalls, and have 14, 32 and 5 misses.
-**There are more misses.** Of the 60, 52 are in two rooms that also had ghosts. Other stalled runs had such a burst now and then, of 23, 58 and 113, each in one room. They were not traced.
+The sixth room, a keynote, fails with no stalls too, with 99 misses and a ghost, as it does at 8fe20517 ([WB1](bugs/WB1-a-talker-who-walks-back-takes-anothers-stream.md)). The other nine gain 3.0 dB before and 6.3 after, against 11.1 with no stalls, and have 14, 32 and 5 misses.
+**There are more misses.** Of the 60, 52 are in two rooms that also had ghosts. Other stalled runs had such a burst now and then, of 23, 58 and 113, each in one room. [Those two rooms were traced](#the-misses), and the others not.
 
 Eight calm rooms, seeds 700000 to 700007, gave the same figures with the heads' brief wait and second copy as without: 11.06 dB and one miss. No lever acts unless a station is woken late.
+
+## The misses
+Seven stalled rooms were played at 0bc63aca, with a record of both heads' choices and of the version that the gateway took.
+
+| Seed, draw of stalls | 710005, 0 | 710006, 0 | 710006, 1 | 710006, 2 | 710001, 1 | 710003, 1 | 710008, 1 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Misses: 8fe20517; new | 11; 25 | 1; 44 | 0; 0 | 17; 68 | 0; 0 | 1; 1 | 1; 3 |
+| Checked frames | 239; 527 | 662; 756 | 702; 751 | 678; 767 | 645; 685 | 1,549; 1,649 | 1,327; 1,448 |
+
+- **The bursts are of identity.** In 129 of the 141 misses, the stream's own head had made the same choice. In the panel, two streams began with one person and went on with a neighbour, so their silence in that neighbour's earlier turns counts.
+  8fe20517 does that with one of the two streams, in one draw of three. The new code does it with both, in two draws. Why was not found, and **the rooms are too few to rule out that bursts have become commoner.**
+  [WB1](bugs/WB1-a-talker-who-walks-back-takes-anothers-stream.md)'s fix has since taken the 68 to 24, and left the 44 and the 25.
+- **The purse kept count.** Each undegraded frame was the first version to come, which is the one whose chance of a turn the purse takes.
+- **More frames are checked,** but only 6 to 14% more, except in the keynote. That may explain the keynote, and not the panel.
+- **Eleven misses are the cover's own:** the head had chosen its microphone, and the partner's version came first. Nine of those were silent ([SD5](bugs/SD5-a-partners-silence-comes-first.md)).
 
 ## Each lever
 Eight rooms of 50 s, seeds 700000 to 700007, one run each. The differences are paired, with their standard errors.

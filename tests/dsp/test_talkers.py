@@ -141,6 +141,29 @@ def test_a_stream_that_was_lent_for_a_whole_turn_goes_back_when_its_talker_speak
     assert (room.streams, list(room.talkers.links)) == ({1: FIRST, 2: SECOND, 3: THIRD}, [])
 
 
+def walk_to_bobs_seat_and_back(*bobs_turns_s: float) -> Room:
+    """Ann does. Meanwhile Bob's stream has her seat, so it has the start of both her turns."""
+    room = Room()
+    room.talk({1: ANN})
+    for seconds in bobs_turns_s:
+        room.talk({2: BOB}, seconds)
+    room.talk({2: ANN})
+    assert room.streams == {2: FIRST, 1: SECOND}
+    room.talk({1: ANN})
+    return room
+
+
+def test_a_talker_who_comes_back_does_not_take_over_the_stream_of_one_who_has_said_little() -> None:
+    room = walk_to_bobs_seat_and_back(0.5, 0.5)
+    assert (room.streams[1], list(room.talkers.links)) == (FIRST, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WB1: his one turn is taken for a noise")
+def test_nor_that_of_one_who_has_spoken_only_once() -> None:
+    room = walk_to_bobs_seat_and_back(1.5)
+    assert (room.streams[1], list(room.talkers.links)) == (FIRST, [])
+
+
 def test_a_leak_changes_nothing(room: Room) -> None:
     room.talk({1: ANN, 2: ANN}, 3)
     assert room.streams == {1: FIRST, 2: SECOND}

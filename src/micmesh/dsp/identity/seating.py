@@ -145,7 +145,18 @@ def _speaker(turn: Turn, talkers: Sequence[Talker], beliefs: Beliefs, limits: Th
         is_here = talker.track == turn.track and not talker.is_waiting
         return beliefs.speaks_at[turn.track][talker] / (here if is_here else elsewhere)
 
-    return max((talker for talker in talkers if claim(talker) > 1), key=claim, default=None)
+    claimants = [talker for talker in talkers if claim(talker) > 1]
+    rightful = [talker for talker in claimants if not _has_changed_hands(talker, claimants, beliefs, limits)]
+    return max(rightful, key=claim, default=None)
+
+
+def _has_changed_hands(talker: Talker, rivals: Sequence[Talker], beliefs: Beliefs, limits: Thresholds) -> bool:
+    """Returns whether a moment of a rival's voice has outweighed the little that its own person had said."""
+    own_s, others_s = beliefs.carried_s[talker], beliefs.others_s[talker]
+    is_short = own_s < limits.link_s
+    is_impure = own_s < limits.purity * (own_s + others_s)
+    proven = [rival for rival in rivals if beliefs.carried_s[rival] >= limits.link_s]
+    return is_short and is_impure and _is_among(talker, proven, beliefs, limits.double)
 
 
 def _is_newcomer(turn: Turn, talkers: Sequence[Talker], beliefs: Beliefs, limits: Thresholds) -> bool:
