@@ -40,6 +40,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [codec.md](codec.md) | One DCT and one step a block: the filter needs the waveform, and many coarse signals beat a few fine ones. |
 | [air.md](air.md) | Nodes send in turns, heads ask again for little, and a narrow channel is met with rations. |
 | [air-ceiling.md](air-ceiling.md) | The gateway meters what a room offers, and what is worth least gives way before 4 Mbps. |
+| [breaking-the-ceiling.md](breaking-the-ceiling.md) | What a tester did to that meter and to the guard's kernels, and how a full room never caught up. |
 | [lost-gain.md](lost-gain.md) | The choice of senders hardly matters. Fallbacks are sent early, and quiet rivals sleep in a filter. |
 | [look-ahead.md](look-ahead.md) | Frames straddle blocks, so that one is complete after 96 ms and not 128. |
 | [learned-filter.md](learned-filter.md) | One recurrent network mixes long, short and diffuse covariances, and foretells its own risk. It replaces the filter and guard of 0.2. |

@@ -1321,3 +1321,22 @@ The reader wrote none of these. [breaking-the-cover.md](breaking-the-cover.md) h
 | `audit/test_echoing_room.py`, seed 9 | Stricter |
 
 The reader also changed one, which nobody else has read. KD4's expected failure asks only for a frame of the first 10 s, in 98 rooms. It asked for 98% of the next 80 s in one stream, in 28. The two other tests of that file still ask that of one room each.
+## A second reading of the tests of the air's meter and of resting streams
+
+By a tester who wrote none of them.
+
+| Check | Verdict |
+|---|---|
+| `node/test_pair.py`: a recoded fallback is `overheard`, where it was not | As strict, together with the new test in `node/test_keeper.py`, in which a keeper makes the same bytes. That plays only two long signals, and not a filtered one. A keeper goes by the hash, so a mismatch costs only a repeat. |
+| `node/test_spent_streams.py` spends every stream by `Prices(end=-1)` | As strict. No burden is under 0, and the real comparison now runs. |
+| `dsp/test_choice.py` and `dsp/test_guard.py` run on the kernel and on its twin | Stricter. No assertion changed. |
+| `dsp/test_kernels.py` also calls `fits` | Stricter |
+| `audit/test_what_a_node_can_know.py` allows `mmap` in one file, and `cmath` | **Easier** by those two names, and sound today. That file maps only plain memory, but no test holds it to that. |
+
+The same tester read the three changes that followed the gateway's earlier looks.
+
+| Check | Verdict |
+|---|---|
+| `node/test_links.py`: the second talker begins at 16.0 s | As strict. The move serves only the set-up's demand of 2 s between the two, and the two demands on the sound are unchanged. A talker who begins at 15.5 s is no longer played. |
+| `gateway/test_found_by_the_promise_check.py`: PR5's reader is away for 0.2 s | Stricter. The three old cases stay, the failing one must now pass, and an expected failure still holds the bug. |
+| `gateway/test_slow_keepers.py` | Stricter, by two seeds. Its mock now says what the test had always meant. |

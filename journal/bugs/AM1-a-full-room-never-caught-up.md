@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by: a tester of [the ceiling on the air](../air-ceiling.md), by reading. It was in no release.
+Found by: a tester of [the ceiling on the air](../breaking-the-ceiling.md), by reading. It was in no release.
 
 **How it showed.** On virtual time, with stubbed sound: 180 nodes and 12 talkers on a radio of 20 Mbps, whose gateway was cut off for 4 s. No frame came afterwards, not even a live one.
 With 72 nodes and long sketches, none came in the 20 s that were played. At 8fe20517 that room had caught up in 4 s.
