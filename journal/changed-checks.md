@@ -1340,3 +1340,19 @@ The same tester read the three changes that followed the gateway's earlier looks
 | `node/test_links.py`: the second talker begins at 16.0 s | As strict. The move serves only the set-up's demand of 2 s between the two, and the two demands on the sound are unchanged. A talker who begins at 15.5 s is no longer played. |
 | `gateway/test_found_by_the_promise_check.py`: PR5's reader is away for 0.2 s | Stricter. The three old cases stay, the failing one must now pass, and an expected failure still holds the bug. |
 | `gateway/test_slow_keepers.py` | Stricter, by two seeds. Its mock now says what the test had always meant. |
+
+## A second reading of the tests of the farewell
+
+The reader wrote none of 3ed3467f, 74ef121e, b561eb78, c16c8699, 2c22c95e and eff4ca0b, and read their changes to the tests.
+
+| Check | Verdict |
+|---|---|
+| `gateway/test_later_meetings.py`: ND10 has a case with a farewell | Stricter. The old case is still a strict expected failure, with its 60 s. The new one waits 10 s, and asks for the track too. |
+| `gateway/test_open_bugs_of_the_record.py`: its lambda takes the track | As strict. It gives the same carriers. |
+| `archive/test_union.py` asks for `lost_since(0)` | As strict: that counts every loss. |
+| `audit/test_what_a_node_can_know.py` allows `cmath` | As strict. Like `math`, it reads no clock and no file. |
+| `proxy/test_pauses.py`, `node/test_stopping.py` | They only add tests. |
+| `gateway/test_earshot.py` | New, and too easy: its desk always scored best, which hid [ND11](bugs/ND11-a-desk-stood-in-for-the-floor.md). |
+
+The reader then changed two checks, **which nobody else has read.** `test_earshot.py` went with its rule, and its whole room is now an expected failure of ND10 in `test_standing_in.py`.
+`archive/test_damage_alarm.py` asks that the alarm stands for four days, and then ends.

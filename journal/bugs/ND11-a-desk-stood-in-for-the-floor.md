@@ -13,6 +13,6 @@ Once the lecture is loudest at a microphone on a table, the desk has "heard that
 
 **Fix.** [That rule](../absent-microphones-earshot.patch) is taken out. Leaving out a known desk would not do: a far microphone also hears a loud lecturer, and not a quiet question. That case is from reading.
 
-**Test.** `tests/gateway/test_standing_in.py::test_a_question_from_the_floor_in_a_long_outage_is_not_taken_from_the_desk`.
+**Test.** `tests/gateway/test_standing_in.py::test_a_question_from_the_floor_in_a_long_outage_is_not_taken_from_the_desk`. The story on real processes then lacked no speech, in one run.
 
 **Cost.** Microphones that lose their power hold a meeting up again, for 42 minutes or until they are marked as off ([ND10](ND10-microphones-that-are-collected-before-the-close.md)).
