@@ -41,7 +41,8 @@ The phones' late and jumping frames began at one moment, which looks like a slip
 
 ## A full machine
 Thirty busy loops ran for 20 s on a room's five cores. It shed to the small step within about 2 s. It saved every frame, and its median delay was 150 ms again as the loops ended.
-One stream that was born meanwhile had 49 misses in 5 s. The room did not climb back in the minute that was left, but other programs used those cores too, so **recovery was not shown.**
+One stream that was born meanwhile had 49 misses in 5 s. The room did not climb back in the minute that was left, but other programs used those cores too.
+In a second run the loops took 12 s. It shed as quickly, was back on the full step about 50 s after them, and kept every promise.
 
 ## Two tests that were at risk
 - **KD4's expected failure** first showed in its twentieth room, and in 2 of 24. So it took five minutes, and one change of timing in eleven would have left all 28 rooms whole. Each room now stops once its talker has a stream, in about 3 s and not 15, and there are 98.
