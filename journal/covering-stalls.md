@@ -46,7 +46,7 @@ Seven stalled rooms were played at 0bc63aca, with a record of both heads' choice
   [WB1](bugs/WB1-a-talker-who-walks-back-takes-anothers-stream.md)'s fix has since taken the 68 to 24, and left the 44 and the 25.
 - **The purse kept count.** Each undegraded frame was the first version to come, which is the one whose chance of a turn the purse takes.
 - **More frames are checked,** but only 6 to 14% more, except in the keynote. That may explain the keynote, and not the panel.
-- **Eleven misses are the cover's own:** the head had chosen its microphone, and the partner's version came first. Nine of those were silent ([SD5](bugs/SD5-a-partners-silence-comes-first.md)).
+- **Eleven misses are the cover's own:** the head had chosen its microphone, and the partner's version came first. Nine of those were silent ([SD6](bugs/SD6-a-partners-silence-comes-first.md)).
 
 ## Each lever
 Eight rooms of 50 s, seeds 700000 to 700007, one run each. The differences are paired, with their standard errors.

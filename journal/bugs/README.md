@@ -5,13 +5,14 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 80
+## Open: 82
 
 | Id | What happened |
 |---|---|
 | [AX1](AX1-crossing-orders-are-both-confirmed.md) | Two orders that cross at two proxies are both confirmed |
 | [AX9](AX9-a-wrong-key-is-never-named.md) | A standby with another key is refused, and nothing says why |
 | [BA2](BA2-a-given-up-stop-reaches-the-next-meeting.md) | A stop of `current` that was given up can still reach the next meeting |
+| [BJ1](BJ1-a-floor-that-rises-leaves-a-gap.md) | Live clients get a gap for the last moment before a mute, and history has it |
 | [CN6](CN6-gstreamer-swaps-channels.md) | The manual's GStreamer receiver swaps channels |
 | [CN7](CN7-gstreamer-exits-at-a-restart.md) | The manual's GStreamer receiver exits when `micmesh rtp` restarts |
 | [CN10](CN10-subtitles-break-at-no-break-spaces.md) | Subtitles break where they may not |
@@ -72,6 +73,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [PR5](PR5-a-resume-waits-for-the-archive.md) | At a second takeover, a client that gives no `saved=` waits for the archive |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
 | [RC4](RC4-an-erased-guest-is-heard-live.md) | An erased guest's last remark reaches live clients after the answer |
+| [SD6](SD6-a-partners-silence-comes-first.md) | A partner's silence can take the place of its head's sound |
 | [TN3](TN3-a-starved-leader-goes-on-in-a-split.md) | In a starved room, both sides of a short split publish |
 | [TN6](TN6-booted-nodes-lead-with-an-old-epoch.md) | After every node has rebooted, they follow an old epoch |
 | [TN8](TN8-a-splice-misses-a-stored-plan.md) | A spliced client misses a plan that history has |
@@ -90,7 +92,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 | [YP5](YP5-named-inputs-after-an-upgrade.md) | After an upgrade, a named input can still get a revoked node |
 
-## Partly fixed: 70
+## Partly fixed: 71
 
 | Id | What happened |
 |---|---|
@@ -157,6 +159,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [VE4](VE4-a-venues-first-seconds-are-late.md) | When all rooms open at once, their first seconds are late |
 | [VN3](VN3-noises-get-nameless-streams.md) | Noises get nameless streams |
 | [W70](W70-alike-voices-became-one-person.md) | Two people whose voices are alike were taken for one |
+| [WB1](WB1-a-talker-who-walks-back-takes-anothers-stream.md) | A talker who walks to another's seat and back takes over that person's stream |
 | [WK40](WK40-phones-beside-other-nodes.md) | Phones are not kept in step with other machines' nodes |
 | [WK47](WK47-outputs-leave-out-late-speech.md) | An output leaves out speech that is over 300 ms old |
 | [WO2](WO2-a-rare-word-becomes-a-name.md) | A rare word can still become a listed name |

@@ -12,7 +12,7 @@ from tests.open_bugs import BugError, demand
 
 pytestmark = pytest.mark.virtual
 
-SILENCE_WINS = pytest.mark.xfail(strict=True, raises=BugError, reason="SD5: the first version to come is taken")
+SILENCE_WINS = pytest.mark.xfail(strict=True, raises=BugError, reason="SD6: the first version to come is taken")
 
 
 @pytest.mark.parametrize("is_silence_first", [False, pytest.param(True, marks=SILENCE_WINS)])

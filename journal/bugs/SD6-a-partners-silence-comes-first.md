@@ -1,4 +1,4 @@
-# SD5: A partner's silence can take the place of its head's sound
+# SD6: A partner's silence can take the place of its head's sound
 
 State: open
 
