@@ -15,7 +15,7 @@ Six microphones, of which one is wired and carries only the lectern.
 | The same with that rule taken out | No speech lacking, and `whole` |
 | Five are stopped 0.5 s after an outage of 18 s, and start 15 s later | All speech is in a stream. The last 3 s before the farewell are the desk's in `room.flac`, and the export is `whole`. |
 | A new talker's remark in an outage, just before five are stopped | It is in a stream, and not in `room.flac`. |
-| Five are stopped, and start again while the Wi-Fi is down | The 18 s of speech until it is back are in no file, and the export is `whole`. So it is with a kill and no farewell, and at 8fe20517. Probably a node that has booted records nothing until it hears a gateway, and the desk's sound hides the gap. That was not traced. |
+| Five are stopped, and start again while the Wi-Fi is down | The 18 s of speech until it is back are in no file, and the export is `whole`. So it is with a kill and no farewell, and at 8fe20517. A node that has booted records nothing until it hears a gateway, and the desk's sound hides the gap: [ND12](bugs/ND12-a-desk-hides-that-nobody-listened.md). |
 | The first story in a hall of 24 by 16 m with no desk, and with a quieter desk | No verdict: the machine stalled, and the scripts got no export. |
 
 ## Only read

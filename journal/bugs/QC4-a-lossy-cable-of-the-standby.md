@@ -15,3 +15,4 @@ As real processes, 50 s at 5% loss then had 2, 1 and 2 takeovers, with 0, 2 and 
 To depose a leader that is heard on the radio only if it, or a proxy, says that it serves nobody would end that. It needs a new word, and was not tried.
 
 **Test.** `tests/gateway/test_twins_that_would_do_no_better.py::test_a_lossy_cable_of_the_twin_is_no_failure_of_the_leader`.
+Beside it, `test_nor_is_the_first_word_that_its_cable_loses` is an expected failure: one loss of 10 ms moved the room in six rooms of six. No test holds a word that is repeated twice.

@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 82
+## Open: 83
 
 | Id | What happened |
 |---|---|
@@ -53,6 +53,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [LT5](LT5-history-readers-delay-the-live-sound.md) | Readers of history make another client's live frames late |
 | [LT6](LT6-no-resume-after-380-streams.md) | A client that names all its streams cannot resume after about 380 |
 | [LT7](LT7-a-long-outage-loses-a-talker.md) | After a gateway's outage of 39 minutes, sound expires while other sound is fetched |
+| [ND12](ND12-a-desk-hides-that-nobody-listened.md) | A mixing desk hides that the other microphones were not listening |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
 | [OT2](OT2-an-order-that-missed-its-seal.md) | A meeting whose opening missed its seal never expires, and its deletion waits |

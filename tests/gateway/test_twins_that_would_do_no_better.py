@@ -13,6 +13,7 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.plan import GATEWAY_ID
 from tests.gateway.test_split_rooms import standby_seat
 from tests.gateway.test_twins import has_a_twin, late_since, paired_room
+from tests.open_bugs import BugError, demand
 
 pytestmark = [pytest.mark.slow, pytest.mark.virtual]
 
@@ -154,3 +155,13 @@ def test_a_lossy_cable_of_the_twin_is_no_failure_of_the_leader() -> None:
             room.world.wire.pull_the_cable(standby_seat(room), 0.02)
             room.run(4)
         assert len(causes) <= 1, causes
+
+
+@pytest.mark.xfail(strict=True, raises=BugError, reason="QC4: the first word that TCP must repeat moves the room")
+def test_nor_is_the_first_word_that_its_cable_loses() -> None:
+    """The cable is out for 10 ms, so that the twin's ping passes. Each room has that at another time between beats."""
+    for phase_s in (0.0, 0.01, 0.02, 0.03, 0.04, 0.05):
+        with paired_room(phase_s, loss=0) as (room, causes):
+            room.world.wire.pull_the_cable(standby_seat(room), 0.01)
+            room.run(1)
+            demand(not causes, (phase_s, causes))
