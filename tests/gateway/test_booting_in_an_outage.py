@@ -1,12 +1,13 @@
 """A node that boots does not listen until a gateway says so. What no microphone recorded meanwhile must be a gap."""
 
+import asyncio
 from pathlib import Path
 from unittest.mock import patch
 
 import pytest
 
 from micmesh.common import RATE_HZ, Samples
-from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
+from micmesh.lab.emulation.memory_archive import MemoryServers
 from micmesh.lab.scene import Scene
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.orders.shortfall import unheard_in
@@ -52,7 +53,7 @@ def test_a_question_is_in_the_room_file_or_in_a_gap(first: int, tmp_path: Path) 
     assert scene.truth.desk_node == _DESK
     assert not Moments(rig.gateway.core.unsaved).overlap(asked_at, asked_at + 4)
 
-    ledger = at_once(MemoryServers(rig.archive.memory).orders("aspen")).ledger
+    ledger = asyncio.run(MemoryServers(rig.archive.memory).orders("aspen")).ledger
     assert ledger.latest
     gaps = unheard_in([ledger.meeting(ledger.latest.meeting)])  # an export names these, and is then not whole
     lecture, question = shares_in_the_room_file(scene, pages_of(rig))
