@@ -1356,3 +1356,15 @@ The reader wrote none of 3ed3467f, 74ef121e, b561eb78, c16c8699, 2c22c95e and ef
 
 The reader then changed two checks, **which nobody else has read.** `test_earshot.py` went with its rule, and its whole room is now an expected failure of ND10 in `test_standing_in.py`.
 `archive/test_damage_alarm.py` asks that the alarm stands for four days, and then ends.
+
+## A second reading of KD4's test, the stand-ins and the alarm of a loss
+
+The reader wrote none of e325cf0f, 3ddcd389 and 8fbc135b, and ran each test.
+
+| Check | Verdict |
+|---|---|
+| `gateway/test_starved_second_look.py`: KD4's expected failure asks for one frame of the first 10 s, in 98 rooms | **Easier** in each room, though it still holds KD4. Of 55 rooms two failed, seeds 21 and 24, and both fail the old demand too. But a later hole or a second stream now passes, and it no longer asserts that the room is starved or the meeting saved. It goes by when a frame was captured: 15 rooms passed whose first frame came after over 10 s. When KD4 is fixed, ask `is_whole` of those rooms again. |
+| `gateway/test_earshot.py`: its five tests of the rule are gone | Rightly so, since the rule is gone. |
+| Its whole room, now in `gateway/test_standing_in.py` | **Easier:** the story and the demands are the same, but it passed, and is now an expected failure of ND10. That is the stated cost of ND11's fix. It fails at its first demand, that the meetings are saved. Any `AssertionError` excuses it, so a loss of their sound would too. |
+| `gateway/test_standing_in.py`: a question in a long outage | New, and sound. With the rule put back it fails, with 63 frames of 63 from the desk. It asks whose frames the track has, and not what is in them. |
+| `archive/test_damage_alarm.py`: four days, where it was an hour | As strict. The alarm must still stand 1,800 s before its time and be gone 100 s after it, and it still counts one segment. |
