@@ -335,6 +335,23 @@ def test_a_talker_who_began_in_an_outage_and_leaves_just_as_it_ends_is_fetched_o
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize(
+    ("do", "for_s", "leaves_s"),
+    [("kill", 0.9, 4.6), ("pause", 1.7, 4.6), ("pause", 1.8, 3.3), ("partition", 2.4, 5.2), ("partition", 8, 8)],
+)
+def test_a_talker_who_came_as_the_gateway_fell_silent_is_fetched_once(do: str, for_s: float, leaves_s: float) -> None:
+    with StubbedRoom(nodes=4, talkers=0) as room:
+        room.cast.append(ScriptedTalker(1.8, leaves_s, math.inf))
+        room.run(2)
+        room.strike(do=do, target="gateway", for_s=for_s)
+        room.run(for_s + 6)
+        assert len(streams(room)) == 1
+        assert room.frames[0][0].captured_at < STARTED_AT + 1.8
+        assert room.frames[-1][0].captured_at == pytest.approx(STARTED_AT + leaves_s, abs=0.4)
+        assert_all_is_saved(room)
+
+
+@pytest.mark.slow
 def test_a_talker_who_is_dated_back_to_a_blind_spell_is_fetched_though_the_sound_stops_as_they_are_found() -> None:
     with StubbedRoom(talkers=0) as room:
         room.run(4)

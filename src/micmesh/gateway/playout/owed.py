@@ -23,6 +23,7 @@ STUCK_S = 3.0  # for which a stream may get nowhere
 _LEAST_OWED_SLOTS = round(1.5 / SLOT_S)  # a shorter stream is a duplicate that the merging of plans has ended
 _AWAY_SLOTS = round(2 / SLOT_S)
 _SILENCE_SLOTS = round(0.75 / SLOT_S)  # for about so long it still attends to a coordinator that it no longer hears
+_LAPSE_KEPT_SLOTS = round(3 / SLOT_S)  # by then whoever came in a lapse has a stream, or has left
 _BACK_SLOTS = round(1 / SLOT_S)  # by then it has heard of every node that is in reach
 _LONG_BLIND_SLOTS = round(20 / SLOT_S)  # until then the nodes' memory is sure to have the sound
 _ENDED_AT_ONCE = 40  # streams that are fetched behind; those that came and went in an outage wait for a place
@@ -46,20 +47,28 @@ def owed_slots(life: Life, covered_until: float | None, missed: Moments) -> rang
 
 
 class MissedPlans:
-    """The slots of which a gateway may not know every talker: it heard no coordinator, or only a blind one."""
+    """The slots of which a gateway may not know every talker: it heard no coordinator, or only a blind one.
+
+    A brief silence is a lapse. That counts as missed only if a talker leaves with no stream, since old frames wait
+    while the logs are read.
+    """
 
     def __init__(self, unbegun_from_slot: int = 0) -> None:
         """That slot is its predecessor's, or 0 if none is known in this time base. Then all was missed."""
         self.slots = Moments()
-        self._attended_slot = unbegun_from_slot or EARLIEST_SLOT
+        self._attended_slot = self._heard_slot = unbegun_from_slot or EARLIEST_SLOT
+        self._lapses = Moments()  # the recent ones
         self._unread_from = self._kept_from = self._long_blind_from = math.inf
         self._blind_from: int | None = None
         self._back_slot = 0
 
-    def attend(self, slot: int, blind_from: int | None, has_few_nodes: bool) -> int | None:
-        """Says that the gateway hears a coordinator now. If some missed slots have just ended, returns their first.
+    def attend(
+        self, slot: int, heard_slot: int, blind_from: int | None, *, has_few_nodes: bool, has_lost_a_talker: bool
+    ) -> int | None:
+        """Says that the gateway follows a coordinator now. If some missed slots have just ended, returns their first.
 
-        While that coordinator `has_few_nodes`, the rest may have plans of their own.
+        It last heard that coordinator in `heard_slot`. While that `has_few_nodes`, the rest may have plans of their
+        own. It `has_lost_a_talker` if the plan has just ended one who had no stream.
         """
         firsts, was_long = [], self._long_blind_from
         is_long = blind_from is not None and (has_few_nodes or slot - blind_from > _LONG_BLIND_SLOTS)
@@ -67,12 +76,16 @@ class MissedPlans:
         if self._blind_from is not None and (blind_from != self._blind_from or (was_long < math.inf and not is_long)):
             firsts.append(self._blind_from)
             self._kept_from = min(self._kept_from, was_long)
-        if (away_from := self.away_from(slot)) is not None:
-            firsts.append(away_from)
-            self._kept_from = min(self._kept_from, away_from)
+        is_away = self.away_from(slot) is not None
+        if is_away or slot - self._heard_slot > _SILENCE_SLOTS:
+            self._lapses |= [(min(self._heard_slot, self._attended_slot), slot + 1)]
+        self._lapses = Moments(lapse for lapse in self._lapses if slot < lapse[1] + _LAPSE_KEPT_SLOTS)
+        if self._lapses and (is_away or has_lost_a_talker):
+            firsts.append(unheard_from := int(self._lapses.spans[0][0]))
+            self._kept_from, self._lapses = min(self._kept_from, unheard_from), Moments()
         if firsts or blind_from is not None:
             self.slots |= [(first, slot + 1) for first in (*firsts, blind_from) if first is not None]
-        self._attended_slot, self._blind_from = slot, blind_from
+        self._attended_slot, self._heard_slot, self._blind_from = slot, heard_slot, blind_from
         self._unread_from, self._back_slot = min([self._unread_from, *firsts]), slot if firsts else self._back_slot
         return min(firsts, default=None)
 
@@ -119,6 +132,7 @@ class OwedSound:
         self._context = context
         self._playouts, self._talkers = playouts, playouts.talkers
         self._lives: Mapping[int, Life] = {}  # as it last saw them
+        self._ended: set[int] = set()  # by the last plan that it attended to
         self.begin_a_time_base()
 
     def begin_a_time_base(self) -> None:
@@ -191,7 +205,15 @@ class OwedSound:
         plans = self._context.plans
         expected = self._context.received.heard_at_s.keys() - self._context.attendance.excused
         has_few_nodes = are_too_few(plans.following, len(expected))
-        if (first_slot := self.missed.attend(self._playouts.now_slot, plans.blind_from, has_few_nodes)) is not None:
+        just_ended, self._ended = {*plan.ended} - self._ended, {*plan.ended}
+        first_slot = self.missed.attend(
+            self._playouts.now_slot,
+            self._playouts.now_slot - round(min(now_s - plans.heard_at_s, SPOOL_S) / SLOT_S),
+            plans.blind_from,
+            has_few_nodes=has_few_nodes,
+            has_lost_a_talker=bool(just_ended and just_ended - self._coverage().keys()),
+        )
+        if first_slot is not None:
             self.log_reader.read(first_slot, self._playouts.now_slot)
         elif plans.blind_from is not None and any(it in noticed for it in plan.ended):
             # One who was found late may have left on probation.
