@@ -27,6 +27,7 @@ class Request:
     track: tuple[TrackFrame, ...] = ()
     recalls: Moment | None = None  # Unix times of capture, of which it wants to know what has been published
     read_before: float = 0.0  # the leader whose twin it was had read back all earlier pages, so it need not
+    suspects_a_successor: bool = False  # so the servers' terms are read now, and not only when that is due
 
 
 class Recalled(NamedTuple):

@@ -13,6 +13,7 @@ from micmesh.protocol.plan import GATEWAY_ID
 NODES_COUNT_S = 600.0  # then silent nodes count no more, which ends a wait long before the others' sound is lost
 _SAY_EVERY_S = 0.1
 SPLIT_S = 0.4  # nodes and a standby are heard more often, and a lease runs on for longer past its last frontier
+_JUST_SILENT_S = 0.25, 2.0  # from two missed words, until a leader has read the archive's terms anyway
 _WORD_HOLDS_S = 0.7  # the proxy's: a gateway that starts takes longer to lead
 
 
@@ -37,6 +38,11 @@ class Rival:
 
     def is_down(self, now_s: float) -> bool:
         return now_s < self._down_at_s + _WORD_HOLDS_S
+
+    def has_just_fallen_silent(self, now_s: float) -> bool:
+        """Returns whether it stood by until a moment ago. A twin may then have taken over, just as a split began."""
+        least_s, most_s = _JUST_SILENT_S
+        return least_s < now_s - self._heard_at_s < most_s
 
     def stands_by(self, now_s: float, for_term: int | None = None) -> bool:
         return now_s < self._heard_at_s + SPLIT_S and for_term in (None, self._follows)
