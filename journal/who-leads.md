@@ -80,14 +80,14 @@ And a twin with rare stalls remembers them for a minute, so it meets a real fail
 ## The explorer
 
 `micmesh explore --stalls` adds spells of stalls of either gateway, or both, to the schedules of `--twins`. It played 700 from the seeds 410000 and 411000, and `--twins` played 300 from 412000, before a roll call was ever repeated. After that, 150 with stalls from 413000 broke no promise.
-Other changes have shifted these seeds since.
+Other changes have shifted these seeds since. All four fail at 6c43d320.
 
 | Seed | What the checker said | What happened |
 |---|---|---|
-| 411042 | `speech_missing` | With no wire, a talker came while no gateway led, and left 1.5 s after one did. Their 2.8 s are in no stream. 8fe20517 does the same. It was not traced, and is open. |
-| 411195 | `saved_changed` | A leader woke in a split, and stored six frames that it never published. Each has one content. Seed 3358 in [false-takeovers.md](false-takeovers.md) is of that kind. |
-| 412064 | `order_repeat` | A second split came between the roll call and the verdict, so the small side took over, and was then killed. The third term repeated over 1 s. The earlier roll call makes that window 45 ms, where it was 10. It is open. |
-| 412112 | `order_takeover` | On a radio that lost a third, the leader was taken for cut off. 8fe20517 does the same. |
+| 411042 | `speech_missing` | With no wire, a talker came while no gateway led, and left 1.5 s after one did. Their 2.8 s are in no stream. 8fe20517 does the same. It is [ES1](bugs/ES1-a-talker-who-came-as-the-gateway-fell-silent.md). |
+| 411195 | `saved_changed` | A leader woke in a split, and stored six frames that it never published. Each has one content. Seed 3358 in [false-takeovers.md](false-takeovers.md) is of that kind: [KU29](bugs/KU29-frames-skipped-and-a-frame-unpublished.md). |
+| 412064 | `order_repeat` | A second split came between the roll call and the verdict, so the small side took over, and was then killed. The third term repeated over 1 s. The earlier roll call makes that window 45 ms, where it was 10. It is [ES2](bugs/ES2-a-leader-learned-late-of-an-unheard-takeover.md). |
+| 412112 | `order_takeover` | On a radio that lost a third, the leader was taken for cut off. It is [ES3](bugs/ES3-a-takeover-in-a-spell-of-heavy-loss.md), which is open. |
 
 ## What stands in the way
 

@@ -128,3 +128,30 @@ def test_a_new_twins_first_saved_of_a_frame_names_no_node_that_has_been_wiped() 
         demand(not stale, len(stale))
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=BugError, reason="ES3: a long burst of loss looks like a failed radio")
+def test_loss_that_strikes_both_gateways_alike_moves_no_room() -> None:
+    for seed in range(1, 13):  # about every second one moves
+        with paired_room(seed=seed, nodes=7, talkers=1) as (room, causes):
+            room.strike(do="radio", loss=0.35, burst_ms=200, for_s=5)
+            room.run(5)
+        demand(not causes, (seed, causes))
+
+
+@pytest.mark.xfail(strict=True, raises=BugError, reason="KU29: a replaced leader has stored frames that never left")
+def test_history_has_no_frame_that_a_leader_only_stored() -> None:
+    """The leader wakes without its radio, just before its twin takes over."""
+    for phase_s in (0.03, 0.04, 0.02, 0.05, 0.01, 0.06, 0.0):
+        with paired_room(phase_s, loss=0) as (room, causes):
+            room.world.wire.follows_the_radio = True
+            with patch("micmesh.gateway.pairing.verdict", return_value=None):
+                room.strike(do="pause", target="gateway", for_s=0.28)
+                room.run(0.07)
+                room.strike(do="partition", target="gateway", for_s=4)
+                room.run(0.28)
+            room.run(1)
+            assert causes
+            published = {(frame.stream, frame.seq) for frame, _ in room.frames}
+            stored = {(event.stream, event.seq) for event in room.archived() if isinstance(event, Frame)}
+        demand(stored <= published, stored - published)

@@ -1,6 +1,7 @@
 """A pause is erased and withheld however short it is, and whatever befalls the proxy or is told to it meanwhile."""
 
 import asyncio
+from contextlib import nullcontext
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock, patch
 
@@ -153,6 +154,20 @@ def test_clients_are_cut_off_by_the_time_that_a_missed_mute_is_answered(venue: V
         with patch.object(Gateways, "cut_clients") as cut_clients:
             assert await venue.switch("mute") == 503
         assert cut_clients.called and venue.elapsed_s < asked_s + 2.4
+
+    venue.play(story)
+
+
+def test_clients_are_cut_off_at_a_missed_mute_that_no_request_shields_them_from(venue: VirtualVenue) -> None:
+    """So it is with a mute that another proxy has taken."""
+
+    async def story() -> None:
+        await begin(venue)
+        venue.gateway_answers, venue.request_s = False, 0.8
+        unshielded = patch.object(type(venue.liaison), "shielding_the_clients", return_value=nullcontext())
+        with unshielded, patch.object(Gateways, "cut_clients") as cut_clients:
+            assert await venue.switch("mute") == 503
+        assert cut_clients.called
 
     venue.play(story)
 
