@@ -1368,3 +1368,5 @@ The reader wrote none of e325cf0f, 3ddcd389 and 8fbc135b, and ran each test.
 | Its whole room, now in `gateway/test_standing_in.py` | **Easier:** the story and the demands are the same, but it passed, and is now an expected failure of ND10. That is the stated cost of ND11's fix. It fails at its first demand, that the meetings are saved. Any `AssertionError` excuses it, so a loss of their sound would too. |
 | `gateway/test_standing_in.py`: a question in a long outage | New, and sound. With the rule put back it fails, with 63 frames of 63 from the desk. It asks whose frames the track has, and not what is in them. |
 | `archive/test_damage_alarm.py`: four days, where it was an hour | As strict. The alarm must still stand 1,800 s before its time and be gone 100 s after it, and it still counts one segment. |
+
+After that reading, ND10's whole room excuses only a meeting that is still `saving`. One that is saved with less sound fails.

@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 83
+## Open: 84
 
 | Id | What happened |
 |---|---|
@@ -22,6 +22,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [DN5](DN5-the-store-follows-http-proxy.md) | The store's requests follow `HTTP_PROXY` |
 | [DN6](DN6-twins-need-the-name-service.md) | Twins do not pair while names cannot be looked up |
 | [DN7](DN7-a-reset-leaves-a-traceback.md) | A reset leaves a traceback in the gateway's log |
+| [ES3](ES3-a-takeover-in-a-spell-of-heavy-loss.md) | In a spell of heavy loss a twin may replace a leader that is no worse |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
 | [HS5](HS5-a-meeting-opened-in-an-outage.md) | A meeting that follows a close within one outage of the phones can lack its first 13 s |
 | [JD1](JD1-a-long-jams-sound-stays-on-the-nodes.md) | After a long jam, its sound stays on the nodes' disks for longer than it did |
@@ -185,7 +186,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 945
+## Fixed: 947
 
 | Id | What happened |
 |---|---|
@@ -324,6 +325,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [ED8](ED8-false-gaps.md) | Steps in time stamps put silence into whole sound |
 | [ED9](ED9-a-wrong-rate.md) | Files with a wrong rate gave the meeting twice |
 | [ED10](ED10-the-doctor-fails-healthy-phones.md) | The doctor fails healthy phones before a meeting |
+| [ES1](ES1-a-talker-who-came-as-the-gateway-fell-silent.md) | A talker who came as the gateway fell silent could be in no stream |
+| [ES2](ES2-a-leader-learned-late-of-an-unheard-takeover.md) | A leader learned late of a takeover that it had not heard, and over 1 s was repeated |
 | [F1](F1-a-successor-judged-by-its-fallbacks.md) | The checkers gave a successor to the wrong talker |
 | [F2](F2-a-head-in-doubt-muted.md) | The guard muted frames that it knew to be risky |
 | [F3](F3-an-unheard-double-stayed.md) | A double that no head had reported on stayed for ever |

@@ -8,6 +8,7 @@ from micmesh.common import RATE_HZ
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.orders.spans import Moments
 from tests.gateway.spoken_meeting import Script, fates, history_of, pages_of, perform, shares_in_the_room_file
+from tests.open_bugs import BugError, demand
 
 pytestmark = [pytest.mark.slow, pytest.mark.virtual]
 
@@ -32,7 +33,7 @@ def test_a_question_from_the_floor_in_a_long_outage_is_not_taken_from_the_desk(t
     assert nodes.count(_DESK) < len(nodes) / 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ND10: a node with no power looks cut off")
+@pytest.mark.xfail(strict=True, raises=BugError, reason="ND10: a node with no power looks cut off")
 def test_a_meeting_and_the_next_are_saved_whole_with_two_of_six_microphones(tmp_path: Path) -> None:
     script = Script(3)
     script.order("open", 2.5)
@@ -47,6 +48,6 @@ def test_a_meeting_and_the_next_are_saved_whole_with_two_of_six_microphones(tmp_
     closes_s = script.now_s
     script.order("close", 15)
     scene, rig = perform(script, tmp_path, nodes=6, size_m=[6, 5, 3], rt60_s=0.35, layout="boardroom")
-    assert not Moments(rig.gateway.core.unsaved).overlap(STARTED_AT, STARTED_AT + closes_s - 0.3)
+    demand(not Moments(rig.gateway.core.unsaved).overlap(STARTED_AT, STARTED_AT + closes_s - 0.3))
     assert min(shares_in_the_room_file(scene, pages_of(rig))) > 0.85
     assert min(fate.in_export for fate in fates(script, scene, history_of(rig))) > 0.75
