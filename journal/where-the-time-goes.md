@@ -206,3 +206,90 @@ A room took 1.53 cores, against 0.2: heads 0.33, members 0.24, leader 0.23, spar
 - **Rooms shed while their machines are idle.** On every machine with rooms, some were starved for 17 s or more. So were nearly all in their first 20 s, when the median was 200 ms.
 - **A takeover has a second wave.** In seven of the best rooms it spoiled its first half second. Then, from 1 to 3.5 s after it, most frames were degraded, and up to a third late. On two quiet machines the nodes took 30% more cores in those seconds.
 - **Real stalls are short.** Before the run, each core worked and slept in turn, for 1 ms each. Where the host took 15.6%, 7.2% of the time went in stalls of 1 to 3 ms, 2.9% in those of 3 to 10 ms, and 0.5% in longer ones, of at most 29 ms. The model's mean of 25 ms is harsher than that.
+
+### After the work on stalls
+This answers 8. The same venue ran on twelve other machines of 8 cores, of AMD's family 25 (Zen 3 or 4): first 2be60a8f, and right after it 8fe20517. **Each column is one run.**
+The hosts were busier in the first. Four of its ten machines with rooms lost 8 to 22% of their time, and two of the second's lost 7 and 16%.
+
+| | The limit | 8fe20517 | 2be60a8f |
+|---|--:|--:|--:|
+| **Gain, dB** | | 7.6 | **8.2** |
+| Late; degraded, by the checker | | 1.9%; 6.0% | 1.8%; 5.8% |
+| Misses of 1 dB, of 128,000; ghosts; wrong links | | 600; 24; 19 | 665; 27; 13 |
+| Takeovers with no injected fault | 0 | 1 | 3 |
+| Frames that got their `saved` | | all | all |
+| The fullest second, kbps | 4,000 | 4,464 | 3,815 |
+| **Cores for a room;** its leader; its twin | 0.2 | 1.60; 0.23; 0.17 | 1.55; 0.25; 0.10 |
+| **A frame, ms: half; 90%; 99%** | | | |
+| From capture to the client | 130 | 187; 216; 291 | **170; 212; 267** |
+| Of that, until the gateway sends it | 126 | 182; 208; 253 | 164; 202; 244 |
+| Of that, through the proxy | 4 | 5; 9; 38 | 6; 11; 31 |
+| From the client to its `saved` | about 20 | 546; 786; 1,162 | 555; 793; 1,160 |
+| **A phase, s: half of the rooms; 90%; the last** | | | |
+| From the start to a first frame | about 1.5 | 2.7; 3.5; 3.9 | 2.5; 3.4; 4.1 |
+| From the end to the last `saved` | 0.15 | 0.5; 0.6; 0.6 | 0.5; 0.6; 1.3 |
+| **Late; degraded, in 5 s** | | | |
+| From the start | | 6.2%; 42% | 7.1%; 38% |
+| From the freeze of all leaders | | 22.4%; 54% | 4.4%; 7% |
+| The next, as killed nodes return | | 0.4%; 7% | **10.8%; 34%** |
+| **The rooms' machines' time** | | | |
+| Computing; in the kernel | | 44 to 57%; 7 to 12% | 40 to 55%; 7 to 13% |
+| Waiting for a disk; idle | | under 1%; 28 to 48% | under 1%; 25 to 49% |
+
+The twelve rooms whose two machines were quiet in both runs are the fair pair. They gained 9.8 dB before and **11.6** after, with 1.0 and 0.5% late.
+
+**The last rooms were still last because of a slower machine.** At 2be60a8f:
+
+| The host took, of the room's machine; of the next | Rooms | Gain, dB | Late | Degraded | Takeovers with no fault |
+|---|--:|--:|--:|--:|--:|
+| 1% at most; 1% at most | 12 | 11.6 | 0.5% | 3.0% | 0 |
+| 1% at most; 8 or 11% | 6 | 7.8 | 1.6% | 4.8% | 0 |
+| 19 or 22%; under 1% | 6 | 6.4 | 1.8% | 8.2% | 0 |
+| 8 or 11%; 19 or 22% | 6 | 3.5 | 5.1% | 12.7% | 3 |
+
+So the 18 rooms with both hosts under 15% gained 10.3 dB, with 0.9% late. But five of them gained under 9 dB, and six had over 1% late. Counting by a room's own host alone, 24 rooms gained 8.6 dB with 1.9% late, which misses both bars.
+Rooms on hosts that took a fifth gained 6.4 dB. In the earlier run, on other machines, such rooms lost 2.2. All three takeovers had the cause `late`.
+Three rooms have 633 of the 665 misses. The 400 of the worst were mistakes about who spoke, which began 3 s after the takeover. In the other run, four rooms have 582 of the 600.
+
+### The same work on one machine, and in the model
+**`venue-1020-twins`** ran by `benchmarks.venue` on 32 cores of family 25, with a new seed and LibriSpeech's voices. The versions took turns. The old one has the source of 8fe20517, and the new one is 9bee1986.
+
+| | Needed | Old | New |
+|---|--:|--:|--:|
+| Gain, dB | | 3.4, 7.8, 7.9 | 8.9, 8.6, 8.2 |
+| Median delay, ms | 185 | 206, 204, 205 | **179, 179, 177** |
+| Late, % | 1.5 | 7.5, 2.2, 2.5 | **0.8, 1.2, 1.3** |
+| Late in the first 10 s, of all live frames, % | 10 | 20.7, 8.6, 7.6 | **2.3, 3.4, 5.1** |
+| Degraded, % | | 15.0, 8.4, 9.6 | 7.0, 6.8, 7.6 |
+| Misses of 1 dB | | 7, 9, 4 | 6, 32, 3 |
+| Ghosts | | 4, 1, 0 | 1, 1, 0 |
+| A twin's cores against its leader's, % | 50 | 74, 79, 76 | **40, 41, 41** |
+| The fullest second, kbps | 4,000 | 3,593, 3,991, 4,139 | **3,751, 3,433, 3,472** |
+| Takeovers, all with no fault | 0 | 0, 0, 0 | 0, 1, 0 |
+| Cores for a room | | 1.28, 1.32, 1.35 | 1.34, 1.33, 1.35 |
+| Taken by the host, % | | 3.8, 0.8, 0.7 | 0.0, 0.1, 0.1 |
+
+Every frame was saved. **The host took more in each old run than in any new one,** so some of the gap in gain and lateness may be its doing. The first old run is no fair partner.
+
+**Fresh rooms on virtual time,** with LibriSpeech's voices, once each. The new code is 4ddd81a7.
+
+| | Ten stalled rooms: 8fe20517 | New | Forty calm rooms: 8fe20517 | New |
+|---|--:|--:|--:|--:|
+| Mean gain, dB | 2.35 | 5.62 | 8.22 | 8.27 |
+| The paired difference | | **3.3 ± 0.7** | | 0.05 ± 0.07 |
+| Late | 4.8% | **1.6%** | 0.05% | 0.03% |
+| Degraded | 16.3% | 10.0% | 2.2% | 2.1% |
+| Misses of 1 dB | 89 | **116** | 219 | 199 |
+| The same, without the worst room | 7 | 25 | 143 | 122 |
+| Ghosts | 3 | 6 | 55 | 40 |
+| The fullest second, kbps | 4,285 | 3,624 | | |
+
+Those are `benchmarks.stalled_rooms --stolen 0.2` with seeds 960000 to 960009, and `benchmarks/misses.py` with 950100 to 950139. The calm rooms had 139,000 checked frames, and 13 and 16 wrong links.
+One calm room went from 44 misses to 1. Without it, misses rose from 175 to 198.
+
+### What stands in the way of the rest
+- **A gateway that stalls.** Its late frames are silence, and [43% of a stalled room's error](covering-stalls.md#what-stands-in-the-way). Quiet rooms whose other gateway lost 8 or 11% gained 3.8 dB less than those with two quiet hosts. The freeze probably left them with the slower one, which is not slow enough for [the judge](who-leads.md) to replace.
+- **Cores: still over seven times the limit.** A room's cost is level: what the twin saves, the leader's looks and the second head spend. [Resting streams are about a tenth, and no other part that was found is over 1.5%](resting-streams.md).
+- **The delay is 1.3 times its limit.** Signals queue on the air for 25 ms, which the limit leaves out. The quietest rooms had 160 ms.
+- **A takeover's second wave has moved,** to when a silent node returns ([TV5](bugs/TV5-a-return-after-a-takeover-makes-all-nodes-write.md)).
+- **Misses come in bursts,** from mistakes about who speaks, and stalled rooms now have more. None of these levers touches that.

@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 84
+## Open: 85
 
 | Id | What happened |
 |---|---|
@@ -80,6 +80,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TN6](TN6-booted-nodes-lead-with-an-old-epoch.md) | After every node has rebooted, they follow an old epoch |
 | [TN8](TN8-a-splice-misses-a-stored-plan.md) | A spliced client misses a plan that history has |
 | [TN9](TN9-a-twin-says-saved-on-wiped-nodes.md) | A new twin's `saved` names a node that has been wiped |
+| [TV5](TV5-a-return-after-a-takeover-makes-all-nodes-write.md) | A node's return after a takeover makes every node write its sound |
 | [US1](US1-first-words-fall-between-a-stream-and-a-remark.md) | A talker's first word can be in no stream |
 | [US2](US2-the-next-meetings-first-speaker.md) | The next meeting's first speaker is late, and under "Someone" |
 | [US3](US3-a-remark-is-added-to-its-own-talker.md) | A remark is added to its own talker's stream in the export |

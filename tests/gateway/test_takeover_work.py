@@ -17,6 +17,7 @@ from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Append
 from tests.gateway.test_twin_cost import twin_of
 from tests.gateway.test_twins import late_since, paired_room
+from tests.open_bugs import BugError, demand
 
 pytestmark = [pytest.mark.slow, pytest.mark.virtual]
 
@@ -73,6 +74,23 @@ def test_a_takeover_makes_no_node_write_because_of_a_hole_that_the_leader_has_gi
         room.run(4)
     assert causes == ["silent"]
     assert not writes
+
+
+REOPENS = pytest.mark.xfail(strict=True, raises=BugError, reason="TV5: a new leader needs old slots again")
+
+
+@pytest.mark.parametrize("has_a_takeover", [False, pytest.param(True, marks=REOPENS)])
+def test_a_node_that_returns_makes_no_other_write(has_a_takeover: bool) -> None:
+    with paired_room(loss=0) as (room, causes):
+        room.run(12)
+        room.strike(do="kill", target=3, for_s=10)
+        room.run(5)
+        writes = spool_writes(room)
+        if has_a_takeover:
+            room.strike(do="pause", target="gateway", for_s=15)
+        room.run(10)
+    assert len(causes) == has_a_takeover
+    demand(not writes, writes)
 
 
 def test_the_term_is_told_before_the_work_of_a_takeover() -> None:
